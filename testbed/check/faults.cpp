@@ -553,10 +553,22 @@ bool Faults::must_coast(uint32_t camera, TrueTime time, TrueTime until) const {
   return coasts;
 }
 
+// A new era has no beats. One turns dormant if its cameras stay away, and soon if they left before it had settled.
 bool Faults::may_lack_a_beat(uint32_t camera, TrueTime take_began) const {
+  constexpr Duration kDormantAfter = 88s;
+  constexpr Duration kUnsettledIsDormantAfter = 10s;
+  if (run_.cameras[camera].declared_free) return false;
+  const auto was_away_since = [&](TrueTime from) {
+    const TrueTime until = take_began - kWaitForFirstBeat;
+    return family_was_away(camera, {std::min(from, until), until});
+  };
+  if (was_away_since(take_began - kDormantAfter + kWaitForFirstBeat)) return true;
   const std::optional<Span> shaken = cluster_.trouble.last_overlap({run_.start, take_began});
-  if (!shaken || run_.cameras[camera].declared_free) return false;
-  const Span since{std::min(shaken->until, take_began - kWaitForFirstBeat), take_began - kWaitForFirstBeat};
+  return shaken && was_away_since(std::clamp(take_began - kUnsettledIsDormantAfter, shaken->until,
+                                             later_by(shaken->until, kBeatRecovery)));
+}
+
+bool Faults::family_was_away(uint32_t camera, Span since) const {
   const auto covers = [&](const Spans& spans) {
     const std::optional<Span> span = spans.last_overlap(since);
     return span && span->from <= since.from && span->until >= since.until;

@@ -93,7 +93,7 @@ class Faults {
   bool may_yield_cpu(const OutputInfo& output, Span span) const;
   // Whether, at some point of `span`, this camera's frames had been unable to be saved for longer than `limit`.
   bool cut_off_too_long(uint32_t camera, Span span, Duration limit) const;
-  // Whether the era may be new, and no camera of that family of rates had run in it before this take.
+  // Whether no camera of that family of rates had run in a new era before this take, or its beat may be dormant.
   bool may_lack_a_beat(uint32_t camera, TrueTime take_began) const;
   // Whether a queue on the camera's machine has hidden the time for longer than its clock could coast.
   bool coasted_too_long(uint32_t camera, Span span) const;
@@ -106,6 +106,7 @@ class Faults {
   template <class Visit>
   void for_events_on(TargetKind kind, uint32_t index, const Visit& visit) const;
   bool is_brief_outage(const EventInfo& info) const;
+  bool family_was_away(uint32_t camera, Span since) const;
   void rebuild_machine(uint32_t index);
   void rebuild_camera(uint32_t index);
   void add_event(OutputFaults& faults, const OutputInfo& output, const EventInfo& info) const;

@@ -39,7 +39,6 @@ known_issue(join_on_a_tight_link 10 framealign sim tests/scenarios/output-joins-
 known_issue(lan_loss_on_an_older_kernel 60)
 known_issue(long_cut_that_no_node_ran_through 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=LongCut.DISABLED_*)
 known_issue(lossy_rack_sheds_a_camera 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/lossy_rack_sheds_a_camera.toml)
-known_issue(missed_jump_splits_an_exposure 5 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=*/MissedJump.DISABLED_*)
 known_issue(narrow_link_breaks_a_camera_that_fits 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/narrow_link_breaks_a_camera_that_fits.toml --explore 100 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(no_instant_picture_deep_in_a_gop 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=CompleteOutput.DISABLED_*)
 known_issue(nodes_that_fail_together_have_no_events 3 tests/status/status_tests --gtest_also_run_disabled_tests --gtest_filter=BlameTest.DISABLED_Nodes*)
@@ -66,11 +65,6 @@ known_issue(throttled_node_withholds_at_the_start 3 framealign sim ${CMAKE_CURRE
 known_issue(throttled_outputs_shed_through_faults 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_outputs_shed_through_faults.toml)
 
 # Drawn shows whose causes are not known yet.
-known_issue(exposure_splits_among_racks 3 framealign sim --explore 1 --seed 110300449 --racks --no-shrink --jobs 1)
-known_issue(exposure_splits_at_an_edge 3 framealign sim --explore 1 --seed 110100215 --edges --no-shrink --jobs 1)
-known_issue(exposure_splits_beside_a_standby 3 framealign sim --explore 1 --seed 110600012 --standbys --no-shrink --jobs 1)
-known_issue(exposure_splits_on_a_far_path 3 framealign sim --explore 1 --seed 110500202 --paths --no-shrink --jobs 1)
-known_issue(exposure_splits_on_another_far_path 3 framealign sim --explore 1 --seed 110500355 --paths --no-shrink --jobs 1)
 known_issue(false_shed_on_a_far_path 3 framealign sim --explore 1 --seed 110500010 --paths --no-shrink --jobs 1)
 known_issue(false_slow_output_at_a_site 3 framealign sim --explore 1 --seed 111100494 --racks --networks --sites --standbys --no-shrink --jobs 1)
 known_issue(false_unsynced_in_a_blackout 3 framealign sim --explore 1 --seed 110200560 --blackouts --no-shrink --jobs 1)

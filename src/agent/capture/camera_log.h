@@ -17,7 +17,7 @@ enum class ClaimState : uint8_t { pending, granted, refused, forbidden, standing
 // A standby's keyframe, with which it could go on air.
 struct Readiness {
   MachineTime captured;
-  bool is_flowing = false;  // it has had frames saved for a while, so the other's silence is not one that they share
+  bool is_flowing = false;  // it has had frames for a while, so the other's silence is not one that they share
 };
 
 struct RunPlan {

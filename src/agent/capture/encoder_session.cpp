@@ -8,6 +8,7 @@
 #include "base/core/limits.h"
 #include "base/core/track_name.h"
 #include "time/beat/instants.h"
+#include "time/beat/sharing.h"
 
 namespace framealign {
 namespace {
@@ -226,6 +227,7 @@ bool EncoderSession::begin_run(CameraLog& log, const LastFrame& last, bool has_n
   const BegunRun begun = log.begin_run(plan);
   run_ = begun.id;
   on_air_ = begun.on_air;
+  if (on_air_) last_run_on_air_ = run_;
   leaves_air_at_ = MachineTime::max();
   reserved_ = 0;
   run_open_ = true;
@@ -264,8 +266,10 @@ bool EncoderSession::awaits_word_of_a_drop(MachineTime now) const {
 
 bool EncoderSession::try_to_take_over(CameraLog& log, MachineTime now) const {
   if (ready_.empty() || !ready_.front().key || drafted_ > 0 || worth_waiting(ready_.front(), now)) return false;
-  const Duration unsaved = period_ * static_cast<int64_t>(unacknowledged_.size());
-  return log.try_to_take_over({next_capture(), now - flowing_since_ >= kSteadyFlow && unsaved < kSteadyFlow});
+  // While nothing is saved, two sources could take turns at every GOP. Full disks alone must not cost the picture.
+  const bool has_had_its_turn = period_ * static_cast<int64_t>(unacknowledged_.size()) >= kSteadyFlow &&
+                                std::ranges::count(unacknowledged_.ranges(), last_run_on_air_, &Range::run) > 0;
+  return log.try_to_take_over({next_capture(), now - flowing_since_ >= kSteadyFlow && !has_had_its_turn});
 }
 
 MachineTime EncoderSession::next_capture() const {
@@ -284,12 +288,16 @@ bool EncoderSession::expects_beat(const ClockReading& reading, MachineTime now) 
   return context_.view.era != reading.era || !has_beat(context_.view, camera_.rate);
 }
 
-// So would it for the first cameras of a rate. A cluster with no conductor may fit none, so only a take's start waits.
+// So would it for the first cameras of a rate, and a dormant beat is no better. A cluster with no conductor may fit
+// none, so only a take's start waits.
 bool EncoderSession::awaits_first_beat(const RawFrame& frame, MachineTime now) const {
   if (!open_ || camera_.genlock == Genlock::free_running || frame.doubted || frame.basis == Basis::assumed)
     return false;
   if (!phase_known_since_ || now >= *phase_known_since_ + kFirstBeatWithin) return false;
-  return now < frame.arrival + kLongestWait && !has_beat(context_.view, camera_.rate) &&
+  const ClusterTime present = context_.clock.at(now).value_or(ClockReading{}).estimate;
+  const bool lacks_beat = !has_beat(context_.view, camera_.rate) ||
+                          beat::awaits_waking(context_.view, beat::tempo_of(camera_.rate).family, present);
+  return now < frame.arrival + kLongestWait && lacks_beat &&
          !context_.waiting_limit.exceeded_by(context_.waiting_bytes, now - frame.arrival);
 }
 

@@ -131,6 +131,7 @@ class EncoderSession {
   bool last_strayed_ = false;
 
   RunId run_ = 0;
+  RunId last_run_on_air_ = 0;
   bool run_open_ = false;
   bool run_must_end_ = false;
   bool on_air_ = true;

@@ -19,6 +19,7 @@ struct Camera {
   uint64_t agent = 0;  // 0: none
   Duration usual_bound{};
   Genlock declared = Genlock::undeclared;
+  Duration span{};           // of the samples that its line rests on
   bool believed = false;     // it is declared genlocked, and the cameras nearest it do not contradict that
   double credence = 1;       // how its machine's other cameras change the odds that it is genlocked
   double house_odds = 0;     // that it follows the house signal, if other families show one

@@ -71,6 +71,21 @@ void recall_free_in_step(const Camera& followed, std::span<const Camera> free, s
   }
 }
 
+// A camera has two tracks once its agent has restarted or its standby has taken over. It must not pass for a pair, or
+// bear out its own declaration. The longer track knows more, until it falls silent.
+std::map<uint64_t, const PhaseFit*> best_track_of_each_name(const std::map<uint64_t, PhaseFit>& tracks,
+                                                            ClusterTime silent_before) {
+  const auto worth = [&](const PhaseFit& track) {
+    return std::pair(std::min(track.heard(), silent_before), track.span());
+  };
+  std::map<uint64_t, const PhaseFit*> best;
+  for (const PhaseFit& track : tracks | std::views::values) {
+    const PhaseFit*& namesake = best[track.latest().phase.camera];
+    if (namesake == nullptr || worth(track) > worth(*namesake)) namesake = &track;
+  }
+  return best;
+}
+
 }  // namespace
 
 void Family::hear(const PhaseSample& sample, ClusterTime now) {
@@ -116,21 +131,18 @@ Family::Cameras Family::cameras() const {
     newest_start = std::max(newest_start, track.latest().phase.exposure - track.span());
     newest_heard = std::max(newest_heard, track.heard());
   }
+  const std::map<uint64_t, const PhaseFit*> by_name = best_track_of_each_name(tracks_, newest_heard - kMissed);
   Cameras cameras;
   for (const auto& [key, track] : tracks_) {
     const PhaseSample& latest = track.latest();
     if (is_anchored && latest.phase.is_labelled) continue;
-    // A camera whose agent has restarted has two tracks, and must not pass for a pair, or bear out its own declaration.
+    if (latest.phase.camera != 0 && by_name.at(latest.phase.camera) != &track) continue;
     const bool may_be_replaced = newest_heard - track.heard() > kMissed && latest.phase.exposure < newest_start;
-    const auto is_its_successor = [&](const PhaseFit& other) {
-      return latest.phase.camera != 0 && other.latest().phase.camera == latest.phase.camera &&
-             other.heard() > track.heard();
-    };
-    if (may_be_replaced && std::ranges::any_of(tracks_ | std::views::values, is_its_successor)) continue;
     const bool is_free = latest.phase.genlock == Genlock::free_running;
     (is_free ? cameras.free : cameras.candidates)
         .push_back({track.line(), tempo_of(latest.phase.rate), latest.phase.bound, latest.phase.rate, latest.agent,
-                    track.usual_bound(), may_be_replaced && !is_free ? Genlock::undeclared : latest.phase.genlock});
+                    track.usual_bound(), may_be_replaced && !is_free ? Genlock::undeclared : latest.phase.genlock,
+                    track.span()});
   }
   if (followed_ && !cameras.candidates.empty()) recall_free_in_step(*followed_, cameras.free, cameras.candidates);
   believe_declarations(cameras.candidates);
@@ -220,6 +232,9 @@ std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* publi
   has_left_beat_ = inherits && (has_majority_ || fit.basis == Genlock::genlocked) && has_left(fit, *published, now);
   declared_has_left_beat_ = has_left_beat_ && fit.basis == Genlock::genlocked;
   knows_rate_ = fit.line.drift_error <= kKnownDriftError;
+  // A clock that has just locked bends a few seconds of samples by far more than the rate that was measured is off.
+  if (published != nullptr && is_settled(*published) && fit.longest_span < kSlowRipeSpan && !has_left_beat_)
+    fit.line.drift = drift_of(published->segments.back(), published->family);
   fit.on_house = head.meets_house;
   fit.settled = settled_;
   if (now < anchored_until_) fit.anchored_level = anchored_level_;

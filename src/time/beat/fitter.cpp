@@ -69,6 +69,21 @@ size_t places_through_last_declared(const View& view) {
                              view.beats.begin());
 }
 
+bool is_established(const View& view, uint64_t family, ClusterTime now) {
+  const Beat* beat = find_beat(view, family);
+  return beat != nullptr && is_settled(*beat) && !awaits_waking(view, family, now);
+}
+
+// Brings one party's beat and its sharing into line with its fit. Returns when the beat moves, if it does.
+std::optional<ClusterTime> revise_party(View& view, const Party& party, ClusterTime now) {
+  const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
+  const Leader* followed = leader ? &*leader : nullptr;
+  if (awaits_waking(view, party.fit.family, now)) wake_beat(view, *party.beat, party.fit, followed, now);
+  revise_sharing(view, party.fit, is_settled(*party.beat), now);
+  revise_most_allowance(view, party.fit);
+  return revise_beat(*party.beat, party.fit, followed, now);
+}
+
 }  // namespace
 
 void Fitter::hear(const PhaseBatch& batch, ClusterTime now) {
@@ -125,8 +140,8 @@ std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
     const auto published = std::ranges::find(beats, id, &Beat::family);
     const bool is_new = published == beats.end();
     const GenlockClassifier crowd(cameras[id].candidates, cameras[id].free, strangers);
-    const auto fit =
-        family.fit(crowd, is_new ? nullptr : &*published, sharing_at(view, id, ClusterTime::max()).basis, now);
+    const Beat* guide = is_new || awaits_waking(view, id, now) ? nullptr : &*published;
+    const auto fit = family.fit(crowd, guide, sharing_at(view, id, ClusterTime::max()).basis, now);
     if (!fit || (is_new && !make_room(beats, now))) continue;
     if (is_new) beats.push_back({.family = id});
     fits.emplace(id, *fit);
@@ -134,13 +149,17 @@ std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
   return fits;
 }
 
-void Fitter::review_families(const View& view, ClusterTime now) {
+void Fitter::review_families(View& view, ClusterTime now) {
   for (auto& [id, family] : families_) {
     if (now < started_ + kLeastRollCall) family.inherit(sharing_at(view, id, ClusterTime::max()));
     family.forget_the_silent(now);
     if (family.empty()) places_.release(id);
   }
   std::erase_if(families_, [](const auto& entry) { return entry.second.empty(); });
+  for (const Beat& beat : view.beats) {
+    const bool is_heard = families_.contains(beat.family);
+    if (is_heard || now >= started_ + kLeastListening) revise_dormancy(view, beat, is_heard, now);
+  }
 }
 
 void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
@@ -149,10 +168,7 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
     started_ = now;
     fixed_places_ = places_through_last_declared(view);
   }
-  const auto awaits_beat = [&](const auto& entry) {
-    const auto beat = std::ranges::find(beats, entry.first, &Beat::family);
-    return beat == beats.end() || !is_settled(*beat);
-  };
+  const auto awaits_beat = [&](const auto& entry) { return !is_established(view, entry.first, now); };
   const bool starting = std::ranges::any_of(families_, awaits_beat);
   if (!starting) expecting_more_until_ = {};
   if (now - last_fit_ < (starting ? kFirstFitInterval : kFitInterval)) return;
@@ -163,7 +179,8 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   revise_order(beats, in_best_order(beats, fixed_places_, fits), now);
   std::vector<Party> parties;
   for (Beat& beat : beats) {
-    if (const auto fit = fits.find(beat.family); fit != fits.end()) parties.push_back({&beat, fit->second});
+    if (const auto fit = fits.find(beat.family); fit != fits.end())
+      parties.push_back({&beat, fit->second, is_established(view, beat.family, now)});
   }
   houses_.join(parties, now);
   // Long paths blur a party's phases, but not the rate that it shares with another.
@@ -173,10 +190,7 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   // Handovers need that much of the room, or may.
   for (Party& party : parties) party.fit.spare_in_house -= std::max(allowance, out_of_touch_allowance_of(view));
   for (const Party& party : parties) {
-    const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
-    revise_sharing(view, party.fit, is_settled(*party.beat), now);
-    revise_most_allowance(view, party.fit);
-    const auto moves_at = revise_beat(*party.beat, party.fit, leader ? &*leader : nullptr, now);
+    const auto moves_at = revise_party(view, party, now);
     for (const Beat& other : beats) {
       if (moves_at && !fits.contains(other.family)) doubt_beat_left_behind(view, other.family, *moves_at);
     }

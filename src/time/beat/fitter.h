@@ -17,7 +17,7 @@ class Fitter {
   void revise(View& view, ClusterTime now, Duration allowance = {});
 
  private:
-  void review_families(const View& view, ClusterTime now);
+  void review_families(View& view, ClusterTime now);
   std::map<uint64_t, Fit> fit_families(View& view, ClusterTime now);
   bool make_room(std::vector<Beat>& beats, ClusterTime now) const;
 

@@ -88,7 +88,7 @@ void weigh_by_house(std::vector<Camera>& cameras, std::span<const Camera> strang
   double best = 0;
   for (Camera& camera : cameras) {
     camera.house_odds = house_odds_of(camera, strangers);
-    if (camera.house_odds > 0) camera.house_odds *= share_in_step(camera, cameras);
+    if (camera.house_odds > 0) camera.house_odds *= share_in_step(camera, cameras) * std::min(camera.credence, 1.0);
     camera.meets_house = camera.house_odds >= kMeetingOdds && meets_most_witnesses(camera, strangers);
     best = std::max(best, camera.house_odds);
   }
@@ -125,15 +125,15 @@ void weigh_by_machine(std::vector<Camera>& cameras) {
   for (const Camera& camera : cameras) {
     int siblings = 0;
     int mates = 0;
-    int strangers = 0;
+    double likeliest = 0;  // the odds that it keeps step with one of them
     for (auto other = cameras.begin(); other != cameras.end() && siblings < kMostCompared; ++other) {
       if (other->agent != camera.agent || &*other == &camera) continue;
       ++siblings;
       const double odds = kinship(camera, *other).odds;
       mates += odds >= kInStepOdds ? 1 : 0;
-      strangers += odds < 1 && other->rate == camera.rate ? 1 : 0;
+      likeliest = std::max(likeliest, other->rate == camera.rate ? odds : kInStepOdds);
     }
-    const double unless_in_step = siblings > 0 && strangers == siblings ? kOutOfStepCredence : 1;
+    const double unless_in_step = siblings > 0 ? std::clamp(likeliest / kInStepOdds, kOutOfStepCredence, 1.0) : 1;
     credences.push_back(2 * mates > siblings ? kInStepCredence : unless_in_step);
   }
   for (size_t index = 0; index < cameras.size(); ++index) cameras[index].credence = credences[index];

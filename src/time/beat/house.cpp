@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 namespace framealign::beat {
 namespace {
@@ -35,7 +36,8 @@ bool Houses::admit(Party& leader, const Party& party, ClusterTime now) {
 
 void Houses::join(std::vector<Party>& parties, ClusterTime now) {
   // A party that may be one free-running camera must not set the rate for those that are surely genlocked.
-  std::ranges::stable_partition(parties, [](const Party& party) { return party.fit.credible; });
+  std::ranges::stable_sort(parties, std::greater(),
+                           [](const Party& party) { return std::pair(party.fit.credible, party.is_established); });
   std::erase_if(together_until_, [&](const auto& entry) { return entry.second < now; });
   for (auto party = parties.begin(); party != parties.end(); ++party) {
     for (auto older = parties.begin(); older != party && party->leader == nullptr; ++older) {

@@ -11,6 +11,7 @@ namespace framealign::beat {
 struct Party {
   Beat* beat = nullptr;
   Fit fit;
+  bool is_established = false;    // its beat is settled and awake, and so cannot follow another at short notice
   const Party* leader = nullptr;  // the surest and then oldest family on its house signal, unless that is this one
 };
 

@@ -177,6 +177,7 @@ class PartyFitter {
     all_.room.note_member(kin.lateness, camera.bound);
     fit_.fastest = std::max(fit_.fastest, camera.tempo.level);
     fit_.widest_bound = std::max(fit_.widest_bound, camera.bound);
+    fit_.longest_span = std::max(fit_.longest_span, camera.span);
     if (std::pair(-camera.tempo.level, kin.odds) <= std::pair(-fit_.slowest, slowest_odds_)) return;
     slowest_odds_ = kin.odds;
     fit_.slowest = camera.tempo.level;

@@ -15,6 +15,7 @@ struct Fit {
   int fastest_in_house = 0;
   int fastest_to_share = 0;  // of all its cameras: a fast one is hard to tell for a member
   Duration widest_bound{};
+  Duration longest_span{};  // of a member's samples
   Duration phase_doubt{};
   Duration path_doubt{};  // how far lopsided paths may have moved the line
   // How far its ticks can move and still fit. Not at all if free-running cameras need them evenly spaced.

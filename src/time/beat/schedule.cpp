@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/core/limits.h"
+#include "time/beat/instants.h"
 #include "time/clock/timebase.h"
 
 namespace framealign::beat {
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kFirstNotice = 300ms;
 constexpr Duration kShortNotice = 2s;  // outlasts an election, in case the view dies with its conductor
+constexpr Duration kOldestWaitingFrame = 2 * kFirstBeatWithin;  // an encoder may have held it for as long again
 constexpr Duration kScanStep = 2s;
 constexpr Duration kGlideTime = 1s;
 constexpr Duration kSameMoment = 100ms;
@@ -130,6 +132,10 @@ void follow(Beat& beat, const Fit& fit, const Leader& leader, ClusterTime from) 
   }
 }
 
+void replan(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime from) {
+  leader != nullptr ? follow(beat, fit, *leader, from) : lead(beat, fit, from);
+}
+
 // When a beat must change, if it must.
 std::optional<ClusterTime> when_off(const Beat& beat, const Fit& fit, ClusterTime now) {
   const auto error_at = [&](ClusterTime time) { return std::chrono::abs(error_of(beat, fit, time)); };
@@ -221,6 +227,20 @@ Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
   return wanted;
 }
 
+Sharing as_dormant(Sharing sharing) {
+  sharing.basis = Genlock::free_running;
+  sharing.is_sure = true;
+  return sharing;
+}
+
+// In place of whatever was planned from then on.
+void replace_sharing(View& view, Sharing wanted, ClusterTime from) {
+  wanted.start = from;
+  std::erase_if(view.sharing,
+                [&](const Sharing& entry) { return entry.family == wanted.family && entry.start >= from; });
+  view.sharing.push_back(wanted);
+}
+
 // A beat is corrected only by its base rate's ticks, so slow cameras may expose between two of their own.
 int level_with_its_exposures(const View& view, const Fit& fit, int slowest, ClusterTime now) {
   const BeatSegment truth = fit.line.segment(fit.family);
@@ -258,9 +278,42 @@ std::optional<ClusterTime> revise_beat(Beat& beat, const Fit& fit, const Leader*
     from = leader != nullptr ? when_apart(beat, fit, *leader, now) : when_off(beat, fit, now);
   }
   if (!from) return std::nullopt;
-  leader != nullptr ? follow(beat, fit, *leader, *from) : lead(beat, fit, *from);
+  replan(beat, fit, leader, *from);
   trim(beat, now);
   return from;
+}
+
+// By the end of a full notice, a machine that is only cut off has stopped placing frames. A beat that never settled has
+// no rate to run on with.
+void revise_dormancy(View& view, const Beat& beat, bool is_heard, ClusterTime now) {
+  if (is_dormant(sharing_at(view, beat.family, now))) return;
+  const Sharing last = sharing_at(view, beat.family, ClusterTime::max());
+  if (is_heard) {
+    std::erase_if(view.sharing, [&](const Sharing& entry) {
+      return entry.family == beat.family && entry.start > now && is_dormant(entry);
+    });
+  } else if (!is_dormant(last) && (last.basis == Genlock::genlocked || (last.is_sure && !last.findings.in_doubt))) {
+    replace_sharing(view, as_dormant(last), between_ticks(beat, now + (is_settled(beat) ? kFullNotice : kShortNotice)));
+  }
+}
+
+void wake_beat(View& view, Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
+  const ClusterTime waited_since = now - kOldestWaitingFrame;
+  const Duration error = error_of(beat, fit, now);
+  const bool is_apart =
+      leader != nullptr && std::chrono::abs(error - error_of(leader->beat, leader->fit, now)) > kSharingReach;
+  // Cameras that return from a cut have not waited, so ticks that still serve stay where they are.
+  if (is_apart || std::chrono::abs(error) > tolerance_of(fit)) {
+    beat.segments.back().settled = false;  // so it need not glide
+    replan(beat, fit, leader, waited_since);
+  }
+  const bool others_are_awake = std::ranges::any_of(view.beats, [&](const Beat& other) {
+    return sharing_at(view, other.family, now).basis != Genlock::free_running;
+  });
+  const Sharing dormant = sharing_at(view, beat.family, now);
+  const Sharing awake = sharing_for(fit, dormant, false);
+  replace_sharing(view, others_are_awake ? as_dormant(awake) : awake, std::max(waited_since, dormant.start));
+  if (others_are_awake) replace_sharing(view, awake, between_ticks(beat, now + kFirstNotice));
 }
 
 void revise_order(std::vector<Beat>& beats, std::vector<Beat> wanted, ClusterTime now) {
@@ -288,10 +341,8 @@ void doubt_beat_left_behind(View& view, uint64_t family, ClusterTime others_move
   const ClusterTime from = others_move_at - kSameMoment;
   Sharing wanted = sharing_at(view, family, from);
   if (wanted.doubt >= kDoubtLeftBehind || (wanted.basis != Genlock::genlocked && !wanted.is_sure)) return;
-  wanted.start = from;
   wanted.doubt = kDoubtLeftBehind;
-  std::erase_if(view.sharing, [&](const Sharing& entry) { return entry.family == family && entry.start >= from; });
-  view.sharing.push_back(wanted);
+  replace_sharing(view, wanted, from);
 }
 
 void revise_most_allowance(View& view, const Fit& fit) {

@@ -18,6 +18,10 @@ struct Leader {
 
 // Returns when it changes, if it does.
 std::optional<ClusterTime> revise_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
+// A genlocked beat whose cameras have all gone turns dormant, unless they return first.
+void revise_dormancy(View& view, const Beat& beat, bool is_heard, ClusterTime now);
+// Its cameras are back, and their frames wait for this.
+void wake_beat(View& view, Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
 // `wanted` has the same beats in any order.
 void revise_order(std::vector<Beat>& beats, std::vector<Beat> wanted, ClusterTime now);
 // A genlocked beat whose cameras are away cannot move with the others. It must still share their ticks on its return.

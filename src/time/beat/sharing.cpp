@@ -221,6 +221,27 @@ class Meeting {
   size_t own_ = 0;
 };
 
+ClusterTime instant_of(const View& view, const Tick& own) {
+  for (size_t other = 0; other < view.beats.size(); ++other) {
+    if (other == own.beat) continue;
+    if (const auto twin = twin_of(own, view, other)) return Meeting(view, own, *twin).instant();
+  }
+  return own.time;
+}
+
+// The other beats' frames have not waited for this one, so their instants are settled.
+ClusterTime instant_of_dormant(const View& view, const Tick& own) {
+  std::optional<Tick> likeliest;
+  for (size_t other = 0; other < view.beats.size(); ++other) {
+    const auto twin = twin_of(own, view, other);
+    if (twin && !are_far_apart(own, *twin) && (!likeliest || distance_of(own, *twin) < distance_of(own, *likeliest)))
+      likeliest = twin;
+  }
+  if (!likeliest) return own.time;
+  const ClusterTime theirs = instant_of(view, *likeliest);
+  return own.utmost.room.nearest_to(theirs) == theirs ? theirs : own.time;
+}
+
 }  // namespace
 
 Sharing sharing_at(const View& view, uint64_t family, ClusterTime time) {
@@ -239,17 +260,18 @@ Sharing sharing_at(const View& view, uint64_t family, ClusterTime time) {
   return sharing;
 }
 
+bool awaits_waking(const View& view, uint64_t family, ClusterTime now) {
+  return is_dormant(sharing_at(view, family, now)) && is_dormant(sharing_at(view, family, ClusterTime::max()));
+}
+
 ClusterTime shared_time(const View& view, const Beat& beat, const BeatSegment& segment, Step step) {
   const ClusterTime time = time_at(segment, step);
   if (view.beats.size() == 1) return time;
   const Sharing sharing = sharing_at(view, beat.family, time);
-  if (step != round_down(step, sharing.level) || sharing.basis == Genlock::free_running) return time;
+  const bool runs_free = sharing.basis == Genlock::free_running && !is_dormant(sharing);
+  if (step != round_down(step, sharing.level) || runs_free) return time;
   const Tick own(static_cast<size_t>(&beat - view.beats.data()), time, sharing);
-  for (size_t other = 0; other < view.beats.size(); ++other) {
-    if (other == own.beat) continue;
-    if (const auto twin = twin_of(own, view, other)) return Meeting(view, own, *twin).instant();
-  }
-  return time;
+  return is_dormant(sharing) ? instant_of_dormant(view, own) : instant_of(view, own);
 }
 
 }  // namespace framealign::beat

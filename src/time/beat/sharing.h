@@ -14,6 +14,12 @@ inline constexpr int kFinestSharedLevel = 8;  // above the fastest rate that a f
 
 Sharing sharing_at(const View& view, uint64_t family, ClusterTime time);
 
+// A beat is *dormant* once its genlocked cameras have been away for so long that its ticks may be anywhere. They draw
+// no other beat's, but still go to those that are near. An earlier release takes it for a free-running beat.
+inline bool is_dormant(const Sharing& sharing) { return sharing.basis == Genlock::free_running && sharing.is_sure; }
+// It is dormant now, and no conductor has heard its cameras since.
+bool awaits_waking(const View& view, uint64_t family, ClusterTime now);
+
 // The instant of a point of one of the view's beats.
 ClusterTime shared_time(const View& view, const Beat& beat, const BeatSegment& segment, Step step);
 
