@@ -310,6 +310,15 @@ TEST_F(ReplayChannel, ItHasTheCamerasSoundInStepAtFullSpeedAndOtherwiseSilence) 
   EXPECT_THAT(heard_after(0.5), testing::IsEmpty());
 }
 
+TEST_F(ReplayChannel, ARefusedCueSaysThatAnArchiveIsSilent) {
+  history_.lost["side"] = {numbered::kRun, 60, 65};
+  const auto refusal = [this] { return order({Verb::cue, {{"side", instant_of(62)}}}).error().reason; };
+  history_.silent_archives = {"iso"};
+  EXPECT_THAT(refusal(), HasSubstr("an archive that may have it does not answer"));
+  history_.silent_archives.clear();
+  EXPECT_THAT(refusal(), HasSubstr("it was lost"));
+}
+
 TEST_F(ReplayChannel, AHoleIsRefusedAsACueAndHeldThroughInPlay) {
   history_.lost["side"] = {numbered::kRun, 60, 65};
   for (const int number : {62, 70, -100}) {

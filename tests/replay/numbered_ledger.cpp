@@ -90,6 +90,7 @@ class Ledger final : public LedgerReader {
 
  private:
   void list_track(const std::string& name) {
+    listing_.silent_archives = history_.silent_archives;
     if (!history_.tracks.contains(name) || query_.to <= instant_of(0)) return;
     const std::vector<Entry>& entries = history_.tracks.at(name);
     const auto count_before = [&](ClusterTime time) {

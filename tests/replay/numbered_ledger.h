@@ -31,6 +31,7 @@ std::vector<Entry> sound(int count);
 struct History {
   std::map<std::string, std::vector<Entry>> tracks;
   std::map<std::string, Range> lost;
+  std::vector<std::string> silent_archives;
   Duration answers_in = 5ms;
   std::function<ClusterTime()> now;
 };

@@ -16,8 +16,10 @@ constexpr Duration kLongestLeadIn = 2min;
 constexpr Duration kUrgentInterval = 40ms;
 constexpr Duration kUsualInterval = 200ms;
 
-std::string_view words_for(Standing standing) {
-  switch (standing) {
+std::string_view words_for(const Tape::Hole& hole) {
+  if (hole.may_be_archived && is_gone(hole.standing))
+    return "the nodes lack it, and an archive that may have it does not answer";
+  switch (hole.standing) {
     case Standing::pending:
       return "its machine has yet to save it";
     case Standing::unavailable:
@@ -114,7 +116,7 @@ Sight Angle::look(ClusterTime position) const {
   // An older picture stands for this moment only if the camera has sent nothing since.
   if (frame == nullptr || time >= frame->header.instant + frame->header.rate.period()) {
     if (const Tape::Hole* hole = tape.hole_within(frame != nullptr ? frame->header.instant : time, time))
-      return lacking(words_for(hole->standing));
+      return lacking(words_for(*hole));
     if (frame == nullptr || tape.is_last_of_its_take(*frame)) return lacking("it was not running");
   }
   const std::optional<Picture> picture = projector_.picture_of(*frame);

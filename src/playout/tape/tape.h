@@ -21,6 +21,7 @@ class Tape {
     ClusterTime from{};
     ClusterTime to{};
     Standing standing = Standing::lost;
+    bool may_be_archived = false;  // by an archive that does not answer
     bool operator==(const Hole&) const = default;
   };
 

@@ -119,7 +119,9 @@ void TapeLoader::fetch(const std::shared_ptr<Plan>& plan, Range entries) {
 }
 
 void TapeLoader::finish(const Plan& plan) {
-  plan.tape->cover(job_->from, plan.through, plan.holes);
+  std::vector<Tape::Hole> holes = plan.holes;
+  for (Tape::Hole& hole : holes) hole.may_be_archived = !reader_.listing().silent_archives.empty();
+  plan.tape->cover(job_->from, plan.through, holes);
   std::erase(job_->tapes, plan.tape);
   if (job_->tapes.empty()) job_.reset();
   on_loaded_();

@@ -87,10 +87,11 @@ class MachineDiagnosis {
   void explain(const Problem& problem) { explained_.insert(problem.off_air.begin(), problem.off_air.end()); }
 
   void miss(const MachineStatus& machine, const Cameras& cameras) {
-    Problem& problem = problems_.add_alike({}, Severity::error, "vanished",
-                                           fmt::format("{} has been silent for {}, with {} cameras", machine.label,
-                                                       describe(machine.silence), machine.cameras),
-                                           std::string("check its power, network and agent") + kOrDismiss);
+    Problem& problem =
+        problems_.add_alike({}, Severity::error, "vanished",
+                            fmt::format("{} has been silent for {}, with {} camera{}", machine.label,
+                                        describe(machine.silence), machine.cameras, machine.cameras == 1 ? "" : "s"),
+                            std::string("check its power, network and agent") + kOrDismiss);
     problem.began_ago = machine.silence;
     takes_off_air(problem, cameras, CameraAirState::offline);
     problem.dismiss = {machine.name};
