@@ -127,8 +127,6 @@ void Pull::tick() {
   if (!need_) return;
   const Advance& credit = need_->credit;
   present_ = credit.until - kCreditAhead;
-  if (credit.in_time_below >= laxest_in_time_below_ || now > laxest_sent_at_ + kCreditAhead)
-    std::tie(laxest_in_time_below_, laxest_sent_at_) = std::tie(credit.in_time_below, now);
   const bool reaches_further_back = credit.since + kAdvanceInterval < std::exchange(rules_.sealed, credit.since);
   rules_.oldest_in_time = std::chrono::milliseconds(credit.in_time_below);
   rules_.due_at_age = rules_.oldest_in_time + kUsualMargin;
@@ -216,10 +214,11 @@ void Pull::on_notices(const Notices& notices) {
   for (const auto& [slot, range] : notices.shed) {
     if (StoredCamera* camera = camera_in(slot)) observer_.on_shed(*camera, range);
   }
-  for (const auto& [slot, range] : notices.in_time) {
-    if (StoredCamera* camera = camera_in(slot)) observer_.on_in_time(*camera, range);
-  }
   fetch_missing();
+}
+
+void Pull::on_in_time(const SlotRange& seqs, ArrivalAge below) {
+  if (StoredCamera* camera = camera_in(seqs.slot)) observer_.on_in_time(*camera, seqs.range, below);
 }
 
 void Pull::on_presence(const Feed& feed) {

@@ -19,7 +19,7 @@ class Pull : public Supplier, private Feeds::Observer {
     virtual void on_held(StoredCamera& /*camera*/, Range /*range*/) {}
     virtual void on_dropped(StoredCamera& /*camera*/, Range /*range*/) {}
     virtual void on_shed(StoredCamera& /*camera*/, Range /*range*/) {}  // by a node
-    virtual void on_in_time(StoredCamera& /*camera*/, Range /*seqs*/) {}
+    virtual void on_in_time(StoredCamera& /*camera*/, Range /*seqs*/, ArrivalAge /*below*/) {}
     virtual void on_presence(StoredCamera& /*camera*/, const CameraFetcher& /*supply*/) {}
     virtual void on_longer_delay(StoredCamera& /*camera*/, ClusterTime /*useful_from*/) {}  // the stores have been told
     virtual void on_ended(StoredCamera& /*camera*/) {}                                      // it has no reader left
@@ -38,8 +38,6 @@ class Pull : public Supplier, private Feeds::Observer {
   ClusterTime present() const { return present_; }  // roughly, as of the last credit
   RelayLag lag() const;
   ClusterTime ages_unsure_through() const { return rules_.ages_unsure_through; }
-  // What the stores now call in time is younger than this. They may not yet have heard of a shorter delay.
-  ArrivalAge in_time_below() const { return laxest_in_time_below_; }
 
  private:
   struct Pulled {
@@ -68,6 +66,7 @@ class Pull : public Supplier, private Feeds::Observer {
   void on_delivery(const Delivery& delivery, const Bytes& payload) override;
   void on_entry(const Entry& /*entry*/) override {}
   void on_notices(const Notices& notices) override;
+  void on_in_time(const SlotRange& seqs, ArrivalAge below) override;
   void on_presence(const Feed& feed) override;
   void on_store_up(ReaderLink& store) override;
 
@@ -84,8 +83,6 @@ class Pull : public Supplier, private Feeds::Observer {
   ClusterTime present_{};
   mutable RelayLag lag_;
   mutable MachineTime lag_measured_at_;
-  ArrivalAge laxest_in_time_below_ = 0;  // of the credits that stores may still be answering
-  MachineTime laxest_sent_at_;
   MachineTime last_added_;
   MachineTime next_upkeep_;
   MachineTime next_second_;

@@ -100,10 +100,11 @@ void RelayStore::on_shed(StoredCamera& camera, Range range) {
 }
 
 // A frame bears its age at the node that sent it, and may have reached the other holder sooner.
-void RelayStore::on_in_time(StoredCamera& camera, Range seqs) {
+void RelayStore::on_in_time(StoredCamera& camera, Range seqs, ArrivalAge below) {
   // An automatic delay keeps moving, and a frame within this margin still came before it was due.
-  const ArrivalAge below = arrival_age(std::chrono::milliseconds(pull_.in_time_below()) - kUsualMargin);
-  for (Subscription* reader : pull_.readers_of(camera)) reader->tell_in_time(seqs, below);
+  const Arrivals arrivals{seqs, arrival_age(std::chrono::milliseconds(below) - kUsualMargin)};
+  relayed_.at(camera.id).note_arrivals(arrivals);
+  for (Subscription* reader : pull_.readers_of(camera)) reader->tell_in_time(arrivals);
 }
 
 void RelayStore::on_presence(StoredCamera& camera, const CameraFetcher& supply) {

@@ -31,7 +31,7 @@ class RelayStore final : public LiveStore, private Supplier, private Pull::Obser
   void on_held(StoredCamera& camera, Range range) override;
   void on_dropped(StoredCamera& camera, Range range) override;
   void on_shed(StoredCamera& camera, Range range) override;
-  void on_in_time(StoredCamera& camera, Range seqs) override;
+  void on_in_time(StoredCamera& camera, Range seqs, ArrivalAge below) override;
   void on_presence(StoredCamera& camera, const CameraFetcher& supply) override;
   void on_longer_delay(StoredCamera& camera, ClusterTime useful_from) override;
   void on_ended(StoredCamera& camera) override { relayed_.erase(camera.id); }

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMostOldEntries = 2 * LogIndex::kMaxKeyframeSearch;  // whatever their times say
 constexpr size_t kMostOpenRuns = 16;
+constexpr size_t kMostEarlierArrivals = 1024;
+constexpr ArrivalAge kAgeStep = 25;  // so that neighbours mostly have one age
 
 }  // namespace
 
@@ -136,6 +138,18 @@ std::vector<RunId> RelayedCamera::displaced_runs() const {
   return runs;
 }
 
+void RelayedCamera::note_arrivals(Arrivals arrivals) {
+  if (!kept_.empty() && arrivals.seqs.start() >= kept_.begin()->first) return;
+  std::deque<Arrivals>& earlier = hearsay_.earlier_arrivals;
+  Arrivals* last = earlier.empty() ? nullptr : &earlier.back();
+  if (last != nullptr && last->below == arrivals.below && last->seqs.limit() == arrivals.seqs.start()) {
+    last->seqs.end = arrivals.seqs.end;
+    return;
+  }
+  if (earlier.size() == kMostEarlierArrivals) earlier.pop_front();
+  earlier.push_back(arrivals);
+}
+
 void RelayedCamera::note_presence(const Presence& presence, MachineTime listening_since) {
   hearsay_.listening_since = listening_since;
   if (std::exchange(hearsay_.presence, presence) != presence) camera_.tell_presence();
@@ -151,10 +165,13 @@ void RelayedCamera::forget_old(ClusterTime present, MachineTime now) {
 
 void RelayedCamera::forget_first() {
   const Position position = kept_.begin()->first;
+  const ArrivalAge age = camera_.index.find(position)->age;
   camera_.index.erase(position);
   if (!camera_.dropped.empty()) camera_.dropped.remove_before(position);
   hearsay_.headers_only.erase(position);
   kept_.erase(kept_.begin());
+  if (age < arrival_age(kMaxLiveAge))
+    note_arrivals({Range::of(position), static_cast<ArrivalAge>(age - (age % kAgeStep) + kAgeStep)});
 }
 
 }  // namespace framealign

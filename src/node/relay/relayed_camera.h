@@ -24,6 +24,7 @@ class RelayedCamera {
   std::optional<ClusterTime> note_run(RunId run, ClusterTime present, MachineTime now);
   bool take_news_of_backlog(Range held);      // true once for a displaced run that has grown
   std::vector<RunId> displaced_runs() const;  // by a standby, and not seen to end
+  void note_arrivals(Arrivals arrivals);
   void note_presence(const Presence& presence, MachineTime listening_since);
   void forget_old(ClusterTime present, MachineTime now);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -14,11 +15,19 @@
 
 namespace framealign {
 
+// These frames each reached some store younger than that.
+struct Arrivals {
+  Range seqs;
+  ArrivalAge below = 0;
+};
+
 // What a relay has heard of a camera from the stores that hold it.
 struct Hearsay {
   std::optional<Presence> presence;  // once enough of them have answered
   MachineTime listening_since;
   std::map<Position, LeftOut> headers_only;
+  // Of frames from before those that it keeps. A reader that resumes names them before the nodes could answer.
+  std::deque<Arrivals> earlier_arrivals;
 
   std::optional<LeftOut> left_out(Position position) const {
     const auto found = headers_only.find(position);

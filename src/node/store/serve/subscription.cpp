@@ -195,8 +195,7 @@ void Subscription::catch_up(MachineTime now) {
   const ClusterTime until = limit(now);
   if (until == ClusterTime{}) return;
   if (!began_) {
-    for (const Range& seqs : young_.ranges()) tell_in_time(seqs, young_below_);
-    young_.clear();
+    tell_of_earlier_arrivals();
     tell_of_earlier_runs();
   }
   walk_until(until, now);
@@ -244,17 +243,21 @@ void Subscription::notice(Position position, const Held& held) {
   tell_if_in_time(position, held);
 }
 
-// From a relay. Its reader names frames that the relay lacks once it has a later one.
-void Subscription::tell_in_time(Range seqs, ArrivalAge below) {
+// From a relay.
+void Subscription::tell_in_time(const Arrivals& arrivals) {
   if (sender_.credit().until == ClusterTime{}) {
-    young_.add(seqs);
-    young_below_ = std::max(young_below_, below);
-    return;
+    if (untold_.size() < kNoticesPerMessage) untold_.push_back(arrivals);
+  } else if (arrivals.below <= sender_.credit().in_time_below) {
+    append_range(sender_.notices().in_time, slot_, arrivals.seqs);
   }
-  if (below > sender_.credit().in_time_below) return;
-  append_range(sender_.notices().in_time, slot_, seqs);
-  if (seqs.size() > kMaxBundleFrames && camera.index.find(seqs.start()) == nullptr)
-    sender_.send_notices_before_next_frame();
+}
+
+void Subscription::tell_of_earlier_arrivals() {
+  for (const Arrivals& arrivals : std::exchange(untold_, {})) tell_in_time(arrivals);
+  if (camera.hearsay == nullptr || from_.run == 0) return;
+  for (const Arrivals& arrivals : camera.hearsay->earlier_arrivals) {
+    if (arrivals.seqs.limit() > from_) tell_in_time(arrivals);
+  }
 }
 
 void Subscription::tell_if_in_time(Position position, const Held& held) {
@@ -327,6 +330,12 @@ std::optional<LeftOut> Subscription::reason_to_leave_out(const EntryHeader& head
 
 void Subscription::deliver(const Entry& entry, ArrivalAge age, std::optional<LeftOut> left_out, MachineTime now) {
   const auto bytes = static_cast<uint32_t>(entry.payload.size());
+  // The reader names frames that a relay lacks once it has a later one, and must know by then which came in time.
+  if (camera.hearsay != nullptr) {
+    const Position position = entry.header.position();
+    const bool follows_a_hole = std::exchange(after_delivered_, Range::of(position).limit()) != position;
+    if (follows_a_hole && !sender_.notices().in_time.empty()) sender_.send_notices_before_next_frame();
+  }
   sender_.deliver({slot_, !left_out, entry.header, age, left_out.value_or(LeftOut::too_late), bytes},
                   left_out ? Bytes() : entry.payload, now);
 }

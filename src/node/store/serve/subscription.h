@@ -53,7 +53,7 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   int32_t importance() const { return importance_; }
   ClusterTime from_time() const { return from_time_; }
   void tell_of_run(RunId run);
-  void tell_in_time(Range seqs, ArrivalAge below);  // if that age is in time for its reader
+  void tell_in_time(const Arrivals& arrivals);  // if that age is in time for its reader
   void tell_shed(Range range) { append_range(sender_.notices().shed, slot_, range); }
 
   StoredCamera& camera;
@@ -73,6 +73,7 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   void walk_until(ClusterTime until, MachineTime now);
   void pass_on(Position position, const Held& held, MachineTime now);
   void tell_of_earlier_runs();
+  void tell_of_earlier_arrivals();
   void tell_of_arrivals(Range range);
   ClusterTime limit(MachineTime now) const;
   bool is_of_an_earlier_take(Position position) const;  // than the subscription
@@ -101,8 +102,8 @@ class Subscription : private StoredCamera::Watcher, private Overload::Stream {
   RunId told_run_ = 0;
   std::vector<RunId> runs_over_;  // their agents had saved all of them before the subscription began
   uint64_t stream_ = context_.store.overload().add(*this);
-  RangeSet young_;  // seqs that it was told of before its first credit
-  ArrivalAge young_below_ = 0;
+  std::vector<Arrivals> untold_;  // that it heard of before its first credit
+  Position after_delivered_;      // at a relay
   bool is_relayed_;
   int32_t importance_ = 0;
 };

@@ -326,7 +326,10 @@ Result<> Feeds::on_received(ReaderLink& store, const Notices& notices, Bytes& /*
   }
   for (const auto& [slot, range] : notices.held) feeds_[slot].supply.on_held(store, range, now);
   for (const auto& [slot, range] : notices.dropped) feeds_[slot].track.blame().note_dropped(range);
-  for (const auto& [slot, range] : notices.in_time) feeds_[slot].track.blame().note_in_time(range);
+  for (const SlotRange& seqs : notices.in_time) {
+    feeds_[seqs.slot].track.blame().note_in_time(seqs.range);
+    observer_.on_in_time(seqs, store.in_time_below());
+  }
   for (const auto& [slot, range] : notices.shed) {
     if (slot >= feeds_.size()) continue;
     feeds_[slot].track.blame().note_shed(range);

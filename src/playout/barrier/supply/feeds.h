@@ -60,6 +60,7 @@ class Feeds : private ReaderLink::Observer {
     virtual void on_delivery(const Delivery& /*delivery*/, const Bytes& /*payload*/) {}  // even one that is no use
     virtual void on_entry(const Entry& entry) = 0;        // just before the track takes it
     virtual void on_notices(const Notices& notices) = 0;  // which are empty when a link has come or gone
+    virtual void on_in_time(const SlotRange& /*seqs*/, ArrivalAge /*below*/) {}
     virtual void on_presence(const Feed& /*feed*/) {}
     virtual void on_store_up(ReaderLink& store) = 0;
   };

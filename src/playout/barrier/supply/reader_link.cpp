@@ -60,6 +60,7 @@ void ReaderLink::advance(Advance credit, MachineTime now) {
   credit.number = ++asked_;
   send(credit);
   asked_until_[asked_ % kMaxUnanswered] = credit.since + kAnswerSpeaksFor;
+  age_limits_.push_back(credit.in_time_below);
   lag_.asked(asked_, now);
 }
 
@@ -137,6 +138,7 @@ void ReaderLink::on_up() {
   last_cut_ = MachineTime::min();
   answered_ = asked_;
   answered_until_ = {};
+  age_limits_.clear();
   draining_ = false;
   figures_ = {};
   relief_ = Relief::none;
@@ -166,6 +168,8 @@ Result<> ReaderLink::handle(Message& message) {
       }
       upstream_ = {std::clamp<Duration>(body.upstream.wait, 0ns, 24h),
                    std::clamp<Duration>(body.upstream.extra, 0ns, 24h)};
+      const uint64_t in_force = std::min<uint64_t>(asked_ - answered_ + 1, age_limits_.size());
+      age_limits_.erase(age_limits_.begin(), age_limits_.end() - static_cast<ptrdiff_t>(in_force));
       if (body.answered > answered_) {
         last_progress_ = last_message_;
         // A relay that has lost the nodes does not take back what it has passed on.

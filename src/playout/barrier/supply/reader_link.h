@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <vector>
 
 #include "base/wire/store_messages.h"
 #include "cluster/links/node_link.h"
@@ -75,6 +77,8 @@ class ReaderLink : public NodeLink {
   ClusterTime useful_from() const { return useful_from_; }        // `since`, had the link no queue
   ClusterTime answered_until() const { return answered_until_; }  // `until` of the last Advance that it answered
   ClusterTime due_when_last_asked() const;                        // of that Advance
+  // What its latest notices call in time is younger than this. It may not yet have heard of a shorter delay.
+  ArrivalAge in_time_below() const { return age_limits_.empty() ? kNoAge : std::ranges::max(age_limits_); }
   MachineTime last_interrupted() const { return std::max(last_outage_, changed_at()); }
   bool is_shaky(MachineTime now) const;  // it has lately been interrupted while its twin was not, and may be again
   bool out_of_touch_at(ClusterTime instant) const;  // when that fell due, for longer than an ordinary outage explains
@@ -135,6 +139,7 @@ class ReaderLink : public NodeLink {
   uint64_t answered_ = 0;
   ClusterTime useful_from_{};
   std::array<ClusterTime, kMaxUnanswered> asked_until_{};  // by number
+  std::vector<ArrivalAge> age_limits_;  // of the credits since the one that its last notices but one answered
   ClusterTime answered_until_{};
   ClusterTime horizon_{};
   bool has_lane_ = false;
