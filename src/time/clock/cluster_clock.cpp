@@ -519,7 +519,8 @@ class ProbingClock final : public ClusterClock {
     if (has_begun && former_) former.earlier = std::make_shared<FormerEra>(former_->without_earlier());
     const timing::Estimate present = former.estimator.at(trip.returned);
     former.change.jumps = std::chrono::abs(present.time - trip.answered) >= trip.delay() + timing::kNearBranch;
-    if (!former.change.jumps && !present.certified) return {};
+    // An output uses any reading, and agents keep to the former era until a branch takes over.
+    if (!former.change.jumps && !present.certified && !options_.coarse) return {};
     former.change.from = time_of_epoch(offered.epoch) + (former.change.jumps ? kJumpNotice : 0s);
     former.ends = trip.returned + (former.change.from - (former.change.jumps ? trip.answered : present.time));
     return former;

@@ -83,7 +83,9 @@ std::optional<Now> LiveEras::try_to_cross(const Now& present) {
   }
   if (stays_behind(next, skip)) return Now{present.machine, behind, std::max(skip, 0ns)};
   order.end_eras_before(0, {});
-  order.begin_era_at(next.era, parts_.rules.sealed + least_skip);
+  // The era that we leave may have begun below our last instant, which was truly due by now all the same.
+  const ClusterTime released = std::min(parts_.rules.sealed, behind.estimate - parts_.delay + kUsualMargin);
+  order.begin_era_at(next.era, released + least_skip);
   return std::nullopt;
 }
 
