@@ -139,8 +139,11 @@ void CameraBudget::watch_for_shortage(std::span<Camera> cameras, const Links& li
   // A wire that others share will have more room once they have drained their backlogs.
   const bool lasting = trials_in_a_row_ >= kLastingTrials && kept_rate(cameras) > most_carried();
   const Duration too_long = lasting ? long_wait / 3 : long_wait;
-  const bool may_yet_fit = (speeding_up() && !(links.crowded && kept_rate(cameras) > kHopeless * most_carried())) ||
-                           (links.lossy && links.train_rate > kPlenty * kept_rate(cameras));
+  // Frames come in bursts as lost packets are repaired, so one trial proves less than the trains do.
+  const bool trains_show_room = links.lossy && links.train_rate > kPlenty * kept_rate(cameras);
+  if (trains_show_room && trials_in_a_row_ == 1) return;
+  const bool may_yet_fit =
+      (speeding_up() && !(links.crowded && kept_rate(cameras) > kHopeless * most_carried())) || trains_show_room;
   if (links.behind <= (fits || gaining_ || may_yet_fit || was_contended_ ? 2 * long_wait : too_long)) return;
   // Its share of such a wire varies, and a camera that it sheds there does not soon find the room to return.
   if (was_contended_ && has_time_for_more_trials(links, most_carried() / std::max(kept_rate(cameras), 1.0))) return;
