@@ -6,6 +6,7 @@
 
 #include "cluster/links/hold_keeper.h"
 #include "cluster/links/view_follower.h"
+#include "playout/barrier/live/absences.h"
 #include "playout/barrier/live/owed_references.h"
 #include "playout/barrier/live/schedule.h"
 #include "playout/barrier/output_report.h"
@@ -90,9 +91,10 @@ class Barrier final : public Output, private Feeds::Observer {
   const Group* next() override {
     const auto now = read_time();
     if (!now || !started_ || closed_) {
-      awaited_since_ = MachineTime::max();
+      absences_.expect_call_at(MachineTime::max());
       return nullptr;
     }
+    note_any_standstill(now->machine);
     rules_.present_era = rules_.subscribing_era = now->cluster.era;
     rules_.late_references_after = late_reach() > 0ns
                                        ? std::max(rules_.sealed - late_reach(), too_old_at(now->cluster) + kUsualMargin)
@@ -100,7 +102,7 @@ class Barrier final : public Output, private Feeds::Observer {
     const Schedule::Next next = schedule_.next(*now);
     if (next.retry) ready_.set_no_later_than(*next.retry);
     if (!next.seal) {
-      awaited_since_ = next.retry.value_or(MachineTime::max());
+      absences_.expect_call_at(next.retry.value_or(MachineTime::max()));
       return nullptr;
     }
 
@@ -307,7 +309,9 @@ class Barrier final : public Output, private Feeds::Observer {
   }
 
   void tick() {
-    const MachineTime machine = last_tick_ = host_.now();
+    const MachineTime machine = host_.now();
+    note_any_standstill(machine);
+    last_tick_ = machine;
     // Until the clock answers, each millisecond of waiting would delay the first frame.
     tick_.set_no_later_than(started_ && woken_ ? next_tick_time(machine) : machine + kAdvanceInterval / 10);
     if (++ticks_ % kTicksPerUpkeep == 0) {
@@ -403,25 +407,21 @@ class Barrier final : public Output, private Feeds::Observer {
     return outer != nullptr && !outer->supply.holders().empty() ? outer->supply : feed.supply;
   }
 
-  // The program is absent from when a group is ready until it has taken all that are. That goes by the machine's clock,
-  // since a jump of the cluster's is no fault of the program's.
+  bool has_just_woken(MachineTime now) const { return now - last_tick_ > kTimeToNoticeALapse; }
+
+  void note_any_standstill(MachineTime now) {
+    if (has_just_woken(now)) absences_.note_standstill({last_tick_ + kAdvanceInterval, now});
+  }
+
   void note_any_absence(const Now& now) {
-    awaited_since_ = std::min(awaited_since_, now.machine);
     const ClusterTime falling_due = now.cluster.estimate - delay_;
-    const bool era_is_new = std::exchange(absence_era_, rules_.era) != rules_.era;
-    if (std::exchange(has_just_resumed_, false)) {
-      // If it took longer to start, it was waiting for the cluster.
-      absence_ = {now.machine - (falling_due - rules_.sealed), std::min(now.machine, began_ + kMaxLiveAge)};
-    } else if (now.machine > awaited_since_ + kUsualMargin) {
-      const MachineTime from = awaited_since_ - kHalfWindow;
-      absence_ = {absence_ && from <= absence_->second ? std::min(from, absence_->first) : from, now.machine};
-    } else if (!era_is_new || !absence_) {
-      return;
+    std::optional<MachineTime> resumed_from;
+    if (std::exchange(has_just_resumed_, false)) resumed_from = now.machine - (falling_due - rules_.sealed);
+    for (const auto& [from, until] : absences_.end_with_group(now.machine, rules_.era, resumed_from)) {
+      // It takes a moment to ask for what comes next.
+      const ClusterTime through = falling_due - (now.machine - until) + kUsualMargin;
+      for (Feed* feed : feeds_.active()) feed->track.blame().note_absence(falling_due - (now.machine - from), through);
     }
-    // It takes a moment to ask for what comes next.
-    const ClusterTime through = falling_due - (now.machine - absence_->second) + kUsualMargin;
-    for (Feed* feed : feeds_.active())
-      feed->track.blame().note_absence(falling_due - (now.machine - absence_->first), through);
   }
 
   void follow_lapses(bool was_away, MachineTime now) {
@@ -432,7 +432,7 @@ class Barrier final : public Output, private Feeds::Observer {
     CameraRelease& track = feed.track;
     track.note_unheard_from(feed.supply.unlisted_runs().from, feed.supply.unlisted_runs().of_its_own_source);
     const ClusterTime instant = group_.instant;
-    const bool just_woke = now - last_tick_ > kTimeToNoticeALapse;  // so its links only seem to keep up
+    const bool just_woke = has_just_woken(now);  // so its links only seem to keep up
     if (was_away || just_woke) {
       track.blame().begin_lapse(rules_.sealed);
     } else if (track.misses_next_frame() && feed.supply.seems_cut_off(instant, now)) {
@@ -553,15 +553,13 @@ class Barrier final : public Output, private Feeds::Observer {
   GapTally gaps_;
   uint64_t ticks_ = 0;
   MachineTime last_tick_ = host_.now();
-  std::optional<std::pair<MachineTime, MachineTime>> absence_;  // the latest
-  uint32_t absence_era_ = 0;                                    // in whose time the cameras were last told of it
-  MachineTime awaited_since_ = MachineTime::max();              // the program should have called for a group
   bool started_ = false;
   bool has_just_resumed_ = false;  // so it has stood still, however briefly
   bool woken_ = false;
   bool closed_ = false;
   bool said_goodbye_ = false;
   MachineTime began_ = host_.now();
+  Absences absences_{began_};
   Alarm ready_;
   Alarm fetch_;
   Alarm tick_;
