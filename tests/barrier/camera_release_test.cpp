@@ -121,6 +121,16 @@ class LiveTrack {
   uint64_t next_frame_;
 };
 
+TEST(Hand, SeesAHoleAtTheStartOfANewRun) {
+  const Progress progress{.run = kRun};
+  Hand hand(progress);
+  hand.add({{header_at(0)}});
+  hand.add({{header_at(1, first_run_of(10))}});
+  EXPECT_TRUE(hand.has_hole());
+  hand.add({{header_at(0, first_run_of(10))}});
+  EXPECT_FALSE(hand.has_hole());
+}
+
 TEST(CameraRelease, ReleasesInCaptureOrderAndOffersReferencesFirst) {
   LiveTrack live;
   live.give(0, 7);

@@ -20,6 +20,7 @@
 #include "node/store/serve/reader_session.h"
 #include "node/store/serve/writer_session.h"
 #include "time/clock/day_map.h"
+#include "time/clock/skipped_time.h"
 #include "time/clock/surely_rewound.h"
 #include "time/clock/time_of_day.h"
 
@@ -31,6 +32,13 @@ constexpr Duration kReadingLasts = 1ms;
 // Long enough for agents to move away, and for the last frame that came here to fall due.
 constexpr Duration kHandOverTime = kMaxLiveAge + 1s;
 constexpr Duration kFarewellTime = 500ms;
+
+// As it left its agent. One of an earlier release states only how old it left its encoder.
+Duration stated_age_of(const Put& put) {
+  const EntryHeader& header = put.header;
+  if (put.age != kNoAge) return age_of_bundle(header, put.age);
+  return header.age_us * 1us + static_cast<int64_t>(header.seq - header.bundle_first()) * header.rate.period();
+}
 
 class ClusterNode final : public Node {
  public:
@@ -305,11 +313,15 @@ class ClusterNode final : public Node {
       latest_read_at_ = now;
     }
     if (!latest_) last_untimed_ = std::max(last_untimed_, header.instant);
-    if (!latest_ && put.age != kNoAge) return age_of_bundle(header, put.age);
-    if (!latest_)  // an agent of an earlier release states no age
-      return header.age_us * 1us + static_cast<int64_t>(header.seq - header.bundle_first()) * header.rate.period();
+    if (!latest_) return stated_age_of(put);
     if (header.era > latest_->era || header.instant > latest_->estimate + kFutureAllowance) return std::nullopt;
-    return latest_->estimate - header.bundle_time;
+    const Duration age = latest_->estimate - header.bundle_time;
+    if (header.era == latest_->era || !put.live) return age;
+    const SkippedTime skipped =
+        skipped_by(view_.skips, [&](const Skip& skip) { return header.era < skip.era && skip.era <= latest_->era; });
+    const Duration least_age = std::max(age - skipped.most, std::min(stated_age_of(put), age));
+    if (!skipped.is_measured()) last_untimed_ = std::max(last_untimed_, latest_->estimate - least_age);
+    return least_age;
   }
 
   void maintain() {
@@ -411,7 +423,7 @@ class ClusterNode final : public Node {
   MachineTime view_offered_at_;
   std::optional<ClockReading> latest_;
   MachineTime latest_read_at_;
-  ClusterTime last_untimed_{};  // the latest frame that came while it had no time
+  ClusterTime last_untimed_{};  // the latest frame that came while it could not tell its age
   std::optional<Departure> departure_;
   MachineTime draining_since_;
   std::optional<MachineTime> left_at_;

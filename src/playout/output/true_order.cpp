@@ -181,6 +181,10 @@ ClusterTime TrueOrder::true_place_of(ClusterTime instant) const {
   return instant;
 }
 
+SkippedTime TrueOrder::skipped_between(ClusterTime from, ClusterTime until) const {
+  return skipped_by(skips_, [&](const Skip& skip) { return from < skip.to && skip.to <= until; });
+}
+
 bool TrueOrder::is_before(const Skip& skip, const EntryHeader& frame) const {
   if (is_overtaken_in(skip, frame)) return false;
   return (is_live() ? !skip.measured : awaits_measurement(skip, present_)) || precedes(skip, frame);

@@ -7,6 +7,7 @@
 #include "time/clock/day_map.h"
 #include "time/clock/era_change.h"
 #include "time/clock/probe_server.h"
+#include "time/clock/skipped_time.h"
 
 namespace framealign {
 
@@ -39,6 +40,7 @@ class TrueOrder {
   bool precedes_jumps(uint32_t era, ClusterTime time, uint32_t jumped_era) const;
   // An instant between two eras comes after all of the earlier one, so in true time it is where the later one begins.
   ClusterTime true_place_of(ClusterTime instant) const;
+  SkippedTime skipped_between(ClusterTime from, ClusterTime until) const;
 
  private:
   bool is_live() const { return present_ == ClusterTime{}; }

@@ -30,6 +30,14 @@ uint64_t most_frames_in(Duration span, FrameRate rate) {
   return static_cast<uint64_t>(std::max(span + span / kRateTolerance + 2 * kHalfWindow, Duration{}) / rate.period());
 }
 
+uint64_t Blame::least_frames_between(ClusterTime from, ClusterTime until, FrameRate rate) const {
+  return least_frames_in(until - from - rules_.order.skipped_between(from, until).most, rate);
+}
+
+uint64_t Blame::most_frames_between(ClusterTime from, ClusterTime until, FrameRate rate) const {
+  return most_frames_in(until - from - rules_.order.skipped_between(from, until).least, rate);
+}
+
 void Blame::forget_passed() {
   if (!shed_.empty()) shed_.remove_before(state_.progress.next());
   if (!dropped_.empty()) dropped_.remove_before(state_.progress.next());
@@ -174,25 +182,31 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
     until = std::min(until, end);
     if (first < until) name_unseen(group, hole.resume.run, std::exchange(first, until), until - 1, reason);
   };
-  const auto first_since = [&](ClusterTime time, const auto& frames_in) {
-    if (time >= end_of(hole)) return end;
-    return seq_at_end_of(hole) - std::min(seq_at_end_of(hole), frames_in(end_of(hole) - time, hole.rate));
+  const auto count_back = [&](ClusterTime time, uint64_t frames) {
+    return time >= end_of(hole) ? end : seq_at_end_of(hole) - std::min(seq_at_end_of(hole), frames);
   };
-  uint64_t unspoken = first_since(spoken_through_, most_frames_in);
+  // The first frame since that time is no earlier than the one, and no later than the other.
+  const auto earliest_since = [&](ClusterTime time) {
+    return count_back(time, most_frames_between(std::min(time, end_of(hole)), end_of(hole), hole.rate));
+  };
+  const auto latest_since = [&](ClusterTime time) {
+    return count_back(time, least_frames_between(std::min(time, end_of(hole)), end_of(hole), hole.rate));
+  };
+  uint64_t unspoken = earliest_since(spoken_through_);
   if (hole.not_yet_due != UINT64_MAX) {  // the rest of its bundle may yet reach a store in time
     const ClusterTime heard = std::min(spoken_through_, state_.has_lapse_ahead() ? state_.lapse.from : group.instant);
-    unspoken = std::min(unspoken, hole.not_yet_due + least_frames_in(heard - hole.due, hole.rate));
+    unspoken = std::min(unspoken, hole.not_yet_due + least_frames_between(hole.due, heard, hole.rate));
   }
   const auto name_late_until = [&](uint64_t until) {
     name_until(std::min(until, unspoken), GapReason::late);
     name_until(until, GapReason::missed);
   };
   if (state_.has_lapse_ahead()) {
-    name_late_until(first_since(state_.lapse.from, most_frames_in));
-    name_until(first_since(state_.lapse.through, least_frames_in), GapReason::missed);
+    name_late_until(earliest_since(state_.lapse.from));
+    name_until(latest_since(state_.lapse.through), GapReason::missed);
   }
   if (hole.doubt > 0ns) {
-    name_late_until(first_since(hole.due - hole.doubt, most_frames_in));
+    name_late_until(earliest_since(hole.due - hole.doubt));
     name_until(end, GapReason::unsynced);
   }
   name_late_until(end);
@@ -205,7 +219,11 @@ void Blame::name_rest_of_run(const Progress& progress, GapReason reason, Group& 
   if (progress.last_time == ClusterTime{} && state_.has_lapse_ahead() && reason == GapReason::late)
     return name_unseen(group, progress.run, first, last, GapReason::missed);
   const auto name_until = [&](ClusterTime time, GapReason part_reason) {
-    const uint64_t end = std::min(progress.seq + least_frames_in(time - progress.last_time, progress.rate), last);
+    // Only `missed` may take in a frame that is from after that time.
+    const uint64_t frames = part_reason == GapReason::missed
+                                ? most_frames_between(progress.last_time, time, progress.rate)
+                                : least_frames_between(progress.last_time, time, progress.rate);
+    const uint64_t end = std::min(progress.seq + frames, last);
     if (first < end) name_unseen(group, progress.run, std::exchange(first, end), end - 1, part_reason);
   };
   if (const Lapse lapse = state_.lapse; lapse.through > progress.last_time) {
@@ -213,7 +231,7 @@ void Blame::name_rest_of_run(const Progress& progress, GapReason reason, Group& 
     if (lapse.open()) {
       reason = GapReason::missed;
     } else {
-      name_until(lapse.through + 2 * kHalfWindow + progress.rate.period(), GapReason::missed);
+      name_until(lapse.through, GapReason::missed);
     }
   }
   if (reason == GapReason::late && spoken_through_ < group.instant) {

@@ -49,6 +49,9 @@ class Blame {
   GapReason reason_for_missing(const EntryHeader& header) const;
   GapReason reason_for_shed(const EntryHeader& header, bool came_late) const;
   GapReason reason_for_unseen(ClusterTime from, ClusterTime through) const;  // of frames between these instants
+  // Captured between two instants, which may be on either side of a jump of the time.
+  uint64_t least_frames_between(ClusterTime from, ClusterTime until, FrameRate rate) const;
+  uint64_t most_frames_between(ClusterTime from, ClusterTime until, FrameRate rate) const;
 
   // Works out which unseen frames fell due in an absence. With no hole, the rest of the log is unseen.
   void place_absences(const Progress& progress, const Hole* hole);

@@ -355,6 +355,7 @@ void CameraRelease::account_through(ClusterTime time, Group& group) {
 
 void CameraRelease::note_last_entry(const EntryHeader& header) {
   last_era_ = header.era;
+  last_entry_ = {header.run, header.instant, header.seq + 1};
   last_was_unsynced_ = header.kind != EntryKind::end && !rules_.vouch_for(header);
 }
 
@@ -461,8 +462,13 @@ void CameraRelease::name_rest_of_run(const Progress& progress, const Hole& hole,
     if (progress.seq < *first) blame_.name_unseen(group, progress.run, progress.seq, *first - 1, GapReason::missed);
     account_.add_gap(group, progress.run, *first, Gap::kToEndOfRun, GapReason::superseded);
   } else if (may_still_be_sending(progress.run, hole.resume.run) && progress.run != 0 && !progress.ended) {
-    // What it captures after its successor's start is not yet due, and may reach a store in time.
-    const uint64_t overlap = progress.seq + most_frames_in(hole.due - progress.last_time, progress.rate);
+    // What it captures after its successor's start may reach a store in time. A start that is guessed may be long past.
+    const ClusterTime until = hole.vouched_for ? hole.due : std::max(hole.due, group.instant);
+    // The backlog of the source before it may have taken `last_time` beyond this run's own frames.
+    const LastEntry last =
+        last_entry_.run == progress.run ? last_entry_ : LastEntry{0, progress.last_time, progress.seq};
+    const uint64_t overlap =
+        std::max(progress.seq, last.next_seq + blame_.most_frames_between(last.instant, until, progress.rate));
     if (overlap > progress.seq) blame_.name_rest_of_run(progress, GapReason::late, group, overlap - 1);
     account_.add_gap(group, progress.run, overlap, Gap::kToEndOfRun,
                      hole.vouched_for ? GapReason::superseded : GapReason::missed);

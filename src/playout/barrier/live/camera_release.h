@@ -72,6 +72,11 @@ class CameraRelease {
     Fate fate = Fate::ignore;
     GapReason reason = GapReason::late;
   };
+  struct LastEntry {
+    RunId run = 0;
+    ClusterTime instant{};
+    uint64_t next_seq = 0;
+  };
 
   static bool reaches_decoder(Fate fate) { return fate != Fate::ignore && fate != Fate::gap; }
   LogWalk new_walk() const { return {hand_, rules_, state_.progress}; }
@@ -129,6 +134,7 @@ class CameraRelease {
   ClusterTime unheard_from_ = ClusterTime::max();
   bool own_machine_is_unheard_ = false;
   std::optional<uint32_t> last_era_;  // of the entry before `progress`
+  LastEntry last_entry_;
   bool last_was_unsynced_ = false;
   ClusterTime marked_late_at_{};
   ClusterTime latest_missed_{};  // of the frames that the present group names as late

@@ -49,8 +49,10 @@ size_t Hand::count_before(Position position) const {
 
 bool Hand::has_hole() const {
   const Position next = progress_.next();
-  if (items_.empty() || items_.back().entry.header.run != next.run) return false;
-  return items_.back().entry.header.index - next.index >= items_.size();
+  if (items_.empty() || next.run == 0) return false;
+  const Position last = items_.back().entry.header.position();
+  const Position start = std::max(next, Position{last.run, 0});
+  return last.index - start.index >= items_.size() - count_before(start);
 }
 
 ClusterTime Hand::time_before(Position position) const {

@@ -36,7 +36,7 @@ class Hand {
   bool ends_before(Position position) const { return empty() || back().entry.header.position() < position; }
   size_t count_by(ClusterTime time) const;
   size_t count_before(Position position) const;
-  bool has_hole() const;                             // in the run that it has reached
+  bool has_hole() const;                             // in its latest run
   ClusterTime time_before(Position position) const;  // of the last entry in hand before it
   Position last_by(ClusterTime time) const;          // its bundle's end, or the next that it needs
   ClusterTime reach() const;                         // the latest instant of its last bundle
