@@ -123,8 +123,10 @@ void CameraAudit::on_gap(const OutputRow& row) {
     unheard_runs_.reason = row.reason;
     return;
   }
-  const FrameRanges::Range gap{
-      {later_runs ? last_run_ + 1 : row.run, row.seq}, {later_runs ? UINT64_MAX : row.run, row.last_seq}, row.reason};
+  const FrameRanges::Range gap{{later_runs ? last_run_ + 1 : row.run, row.seq},
+                               {later_runs ? UINT64_MAX : row.run, row.last_seq},
+                               row.reason,
+                               output_.received};
   last_run_ = std::max(last_run_, row.run);
   const auto complain = [&](Breach breach, std::string_view what, const FrameRanges::Range& other) {
     findings_.report(breach, output_.received, "output {} camera {}: the {} gap of run {} seq {} to {} {} {}",
@@ -160,9 +162,12 @@ void CameraAudit::settle(TrueTime passed, TrueTime overdue) {
   for (; !subscriptions_.empty() && next_ < ledger_.end() && ledger_.at(next_).captured < until; ++next_) {
     pass(ledger_.at(next_), Fate::absent);
   }
-  while (!debts_.empty() && close_debt(debts_.front(), ledger_.at(debts_.front().place).captured < overdue)) {
+  // A live output need not name a frame until some node has it, however long its backlog took.
+  const auto is_overdue = [&](const Fact& fact) {
+    return output_.live() && fact.saved ? fact.saved_at <= overdue : fact.captured < overdue;
+  };
+  while (!debts_.empty() && close_debt(debts_.front(), is_overdue(ledger_.at(debts_.front().place))))
     debts_.pop_front();
-  }
   if (ledger_.begin() == ledger_.end() || !ledger_.at(ledger_.begin()).taken()) return;
   const Fact& oldest = ledger_.at(ledger_.begin());
   released_.forget_before(ledger_.least_name());
@@ -401,14 +406,24 @@ bool CameraAudit::program_may_have_been_behind(const Fact& fact) const {
                      output_.faults.trouble.overlaps({restart->until + 1ns, restart->until + 1ns}));
 }
 
+// Nothing tells the times of a run that passed unseen while its machine was away, or was displaced.
+bool CameraAudit::passed_unseen(const Fact& fact, Span until_named) const {
+  const FrameRanges::Range* gap = gaps_.find(fact.name);
+  const bool is_unseen = gap != nullptr && gap->first.seq == 0 && gap->last.seq == UINT64_MAX;
+  const Span since_its_start{fact.captured - ledger_.period() * fact.name.seq, until_named.until};
+  return is_unseen &&
+         (faults_.machine(ledger_.info().machine).stoppages.overlaps(since_its_start) || ledger_.air().partner());
+}
+
 // The program was stopped as the frame fell due, and the stores that had it in time could say so afterwards.
 // After a node's fault, the first store to be heard may be one that never had it.
 bool CameraAudit::was_plainly_the_programs_fault(const Fact& fact, const Debt& debt, Span until_named) const {
   const TrueTime due = due_time(fact);
   const std::optional<Span> halt = output_.faults.halts.first_overlap({due, due});
-  if (!halt || halt->until == kNever) return false;
+  if (!halt || output_.faults.stoppages.overlaps({kNever, kNever}) || passed_unseen(fact, until_named)) return false;
   // A relay has forgotten by then, and has asked the nodes on behalf of other readers' delays.
   if ((output_.info.site || output_.info.shares_link) && halt->longer_than(kMaxLiveAge)) return false;
+  if (faults_.may_bring_an_earlier_era(until_named)) return false;  // so stores cannot tell how old those came
   const bool is_noticed = halt->longer_than(kHandOverSlack) || output_.faults.restarts.overlaps({due, due});
   return is_noticed && fact.saved && !ledger_.bundle_may_be_broken(debt.place) &&
          ledger_.bundle_saved_at(debt.place) + margin_for_reasons() <= due &&
@@ -419,11 +434,10 @@ bool CameraAudit::was_plainly_the_programs_fault(const Fact& fact, const Debt& d
 // And the output heard its stores promptly, so it must have known that.
 bool CameraAudit::was_plainly_late(const Fact& fact, Span until_named) const {
   const OutputFaults& faults = output_.faults;
-  // Nothing tells the times of a run that passed unseen while its machine was away, or was displaced.
+  if (passed_unseen(fact, until_named)) return false;
   const FrameRanges::Range* gap = gaps_.find(fact.name);
-  const bool is_unseen = gap != nullptr && gap->first.seq == 0 && gap->last.seq == UINT64_MAX;
-  const bool was_away = faults_.machine(ledger_.info().machine).stoppages.overlaps(until_named);
-  if (is_unseen && (was_away || ledger_.air().partner())) return false;
+  // A gap to the end of a run also names frames that may yet come in time.
+  if (gap != nullptr && gap->last.seq == UINT64_MAX && gap->named_at < due_time(fact)) return false;
   return fact.saved && fact.handed > due_time(fact) && output_.info.transit == 0ns &&
          !faults.trouble.overlaps(until_named) && !faults.link.slowed(until_named) &&
          !faults_.cluster().one_node.overlaps(until_named) && !faults_.cluster().trouble.overlaps(until_named);
@@ -469,9 +483,10 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
       [[fallthrough]];  // a wrong time can make two runs overlap
     case GapReason::unsynced:
       // An output that was out of touch may not yet have heard of a new era.
-      return unless(
-          ledger_.clock_in_doubt(until_named) || (output_was_out && faults_.cluster().trouble.overlaps({{}, due})),
-          "nothing was wrong with its clock");
+      return unless(ledger_.clock_in_doubt(until_named) ||
+                        faults_.may_wait_for_a_clear_conductor(ledger_.camera(), until_named) ||
+                        (output_was_out && faults_.cluster().trouble.overlaps({{}, due})),
+                    "nothing was wrong with its clock");
     case GapReason::agent_overflow:
       return unless(!fact.saved, "it was saved");
     case GapReason::expired:

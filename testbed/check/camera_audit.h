@@ -92,6 +92,7 @@ class CameraAudit {
   void check_late_mark(const Fact& fact);
   void check_reason(const Fact& fact, const Debt& debt, GapReason reason);
   bool program_may_have_been_behind(const Fact& fact) const;
+  bool passed_unseen(const Fact& fact, Span until_named) const;
   bool was_plainly_the_programs_fault(const Fact& fact, const Debt& debt, Span until_named) const;
   bool was_plainly_late(const Fact& fact, Span until_named) const;
   std::string_view objection_to_missed(const Fact& fact, const Debt& debt, Span until_named) const;

@@ -185,6 +185,24 @@ void add_waits_for_admission(const RunInfo& run, const SpansByNode& down, Spans&
   }
 }
 
+// Once a third rack has been drained, either of the others may have half of the seats.
+void add_losses_of_one_rack_in_two(const RunInfo& run, Spans& leaderless) {
+  std::map<uint32_t, std::set<uint32_t>> members;  // by rack
+  for (uint32_t node = 0; node < run.nodes; ++node) members[domain_of(node, run.racks)].insert(node);
+  std::map<std::pair<uint32_t, TrueTime>, size_t> struck_together;
+  for (const EventInfo& info : run.events) {
+    const uint32_t node = info.event.target.first;
+    if (info.event.target.kind != TargetKind::node) continue;
+    const uint32_t rack = domain_of(node, run.racks);
+    if (info.event.kind == EventKind::add_node) members[rack].insert(node);
+    if (info.event.kind == EventKind::drain_node && members[rack].erase(node) > 0 && members[rack].empty())
+      members.erase(rack);
+    if (members.size() == 2 && hinders_traffic(info.event.kind) && members.contains(rack) &&
+        ++struck_together[{rack, info.from}] == members[rack].size())
+      leaderless.add(span_of(info, kNodeRecovery + kClusterRecovery));
+  }
+}
+
 // One node's fault can leave no conductor if there is a single seat, or if it began with too few members to fill them.
 Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
   const uint32_t seats = seats_for(run.nodes);
@@ -206,6 +224,7 @@ Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
     }
   }
   add_waits_for_admission(run, down, result);
+  if (run.racks > 2U) add_losses_of_one_rack_in_two(run, result);
   return result;
 }
 
@@ -537,8 +556,24 @@ bool Faults::could_not_lock(uint32_t camera, Span span) const {
     if (!queue) return false;
     since = std::max(since, queue->from);
   }
-  const Span blind{since, span.until};
-  return machines_[run_.cameras[camera].machine].deaths.overlaps(blind) || cluster_.trouble.overlaps(blind);
+  return had_to_lock_again(camera, {since, span.until});
+}
+
+bool Faults::had_to_lock_again(uint32_t camera, Span span) const {
+  return machines_[run_.cameras[camera].machine].deaths.overlaps(span) || cluster_.trouble.overlaps(span);
+}
+
+bool Faults::may_wait_for_a_clear_conductor(uint32_t camera, Span span) const {
+  return std::ranges::any_of(cluster_.queues | std::views::values, [&](const NarrowLink& link) {
+    return link.floor_at(span.from) > 0ns && had_to_lock_again(camera, {link.floor_since(span.from), span.until});
+  });
+}
+
+bool Faults::may_bring_an_earlier_era(Span span) const {
+  return std::ranges::any_of(machines_, [&](const MachineFaults& machine) {
+    const std::optional<Span> away = machine.stoppages.first_overlap(span);
+    return away && away->until <= later_by(span.until, kMachineRecovery) && cluster_.trouble.overlaps(*away);
+  });
 }
 
 bool Faults::must_coast(uint32_t camera, TrueTime time, TrueTime until) const {

@@ -99,12 +99,17 @@ class Faults {
   bool coasted_too_long(uint32_t camera, Span span) const;
   Duration floor_at_every_node(TrueTime time) const;
   bool could_not_lock(uint32_t camera, Span span) const;
+  // Whether its clock has had to lock again while some node, which may conduct, stands behind a queue.
+  bool may_wait_for_a_clear_conductor(uint32_t camera, Span span) const;
+  // Whether a machine is back during `span` that was away while the time may have jumped.
+  bool may_bring_an_earlier_era(Span span) const;
   // Whether nothing but cuts had befallen the camera's clock by `until`, and it had learnt enough to coast to `time`.
   bool must_coast(uint32_t camera, TrueTime time, TrueTime until) const;
 
  private:
   template <class Visit>
   void for_events_on(TargetKind kind, uint32_t index, const Visit& visit) const;
+  bool had_to_lock_again(uint32_t camera, Span span) const;
   bool is_brief_outage(const EventInfo& info) const;
   bool family_was_away(uint32_t camera, Span since) const;
   void rebuild_machine(uint32_t index);

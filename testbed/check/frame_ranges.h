@@ -14,6 +14,7 @@ class FrameRanges {
     FrameName first;
     FrameName last;  // in the same run
     GapReason reason = GapReason::late;
+    TrueTime named_at{};  // the latest of its parts
   };
 
   const Range* first_overlap(FrameName first, FrameName last) const {
@@ -26,12 +27,13 @@ class FrameRanges {
   void add(Range range) {
     if (!ranges_.empty() && continues(ranges_.back(), range)) {
       ranges_.back().last = range.last;
+      ranges_.back().named_at = range.named_at;
       return;
     }
     const auto first = std::ranges::lower_bound(ranges_, range.first, {}, &Range::last);
     auto last = first;
     for (; last != ranges_.end() && last->first <= range.last; ++last) {
-      range = {std::min(range.first, last->first), std::max(range.last, last->last), last->reason};
+      range = {std::min(range.first, last->first), std::max(range.last, last->last), last->reason, range.named_at};
     }
     ranges_.insert(ranges_.erase(first, last), range);
   }

@@ -65,9 +65,3 @@ known_issue(throttled_node_withholds_at_the_start 3 framealign sim ${CMAKE_CURRE
 known_issue(throttled_outputs_shed_through_faults 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_outputs_shed_through_faults.toml)
 
 # Drawn shows whose causes are not known yet.
-known_issue(false_shed_on_a_far_path 3 framealign sim --explore 1 --seed 110500010 --paths --no-shrink --jobs 1)
-known_issue(false_slow_output_at_a_site 3 framealign sim --explore 1 --seed 111100494 --racks --networks --sites --standbys --no-shrink --jobs 1)
-known_issue(false_unsynced_in_a_blackout 3 framealign sim --explore 1 --seed 110200560 --blackouts --no-shrink --jobs 1)
-known_issue(false_unsynced_on_a_far_path 3 framealign sim --explore 1 --seed 110500527 --paths --no-shrink --jobs 1)
-known_issue(late_frame_is_only_missed 3 framealign sim --explore 1 --seed 110000340 --no-shrink --jobs 1)
-known_issue(stopped_programs_frame_is_only_missed 3 framealign sim --explore 1 --seed 110200294 --blackouts --no-shrink --jobs 1)
