@@ -29,9 +29,9 @@ void SpreadRule::note_view_is_fresh(bool is_fresh) {
 }
 
 bool SpreadRule::review(MachineTime now) {
-  // A member that an old view calls absent may be back, and a cut from every node says nothing of any one domain.
+  // A member that an old view calls absent may be back. But with no conductor the view never stays fresh, so only the
+  // stores' own answers decide the wait.
   const bool view_may_be_old = touch_ != Touch::kept;
-  if (view_may_be_old) short_since_.reset();
   listed_ = widest_among(view_.members, [&](const Member& member) {
     return member.takes_frames() || (view_may_be_old && member.state == MemberState::absent && !member.is_arbiter);
   });
