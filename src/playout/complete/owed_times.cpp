@@ -58,12 +58,21 @@ void OwedTimes::drop_at(const Group& group) {
   windows_.back().to = rules_.order.true_place_of(group.instant);
   drop_wanted_ = false;
   dropped_in_era_ = group.era;
+  dropped_by_era_ = 0;
+}
+
+// A later era has stamped its last frame without vouching for it, and its encoder may still hold more of those.
+bool OwedTimes::may_bring_frames_from_before_the_drop(const Lane& lane) const {
+  if (lane.place.is_vouched_for) return false;
+  return lane.supply.first_needed() < lane.supply.listed().entries ||
+         (lane.era > dropped_in_era_ && lane.own_reach() < dropped_by_);
 }
 
 // A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
 // would also name frames that a later subscription releases.
 void OwedTimes::retire(std::list<Lane>& lanes, ClusterTime runs_known_through, ClusterTime covered_through,
                        const MisdatedRuns& misdated) {
+  if (std::exchange(dropped_by_era_, rules_.present_era) != rules_.present_era) dropped_by_ = rules_.now;
   while (!owes_nothing() && !windows_.front().open()) {
     const ClusterTime to = windows_.front().to;
     // An output that waits for a run drops it a few nanoseconds past its reach, which leaves no room for a frame.
@@ -73,8 +82,7 @@ void OwedTimes::retire(std::list<Lane>& lanes, ClusterTime runs_known_through, C
       const std::deque<Step>& steps = lane.supply.steps();
       if (steps.empty())
         return (lane.supply.is_used_up() && !lane.has_vanished) ||
-               (lane.own_reach() >= reach_needed &&
-                (lane.place.is_vouched_for || lane.supply.first_needed() >= lane.supply.listed().entries));
+               (lane.own_reach() >= reach_needed && !may_bring_frames_from_before_the_drop(lane));
       const bool is_vouched_for = steps.front().entry != nullptr && rules_.vouch_for(steps.front().entry->header);
       return steps.front().time >= to && (is_vouched_for || claim_on(lane, misdated) == Claim::beyond);
     };

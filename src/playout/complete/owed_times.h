@@ -35,12 +35,16 @@ class OwedTimes {
   bool is_of_another_era(const EntryHeader& header) const;
 
  private:
+  bool may_bring_frames_from_before_the_drop(const Lane& lane) const;
+
   const MergeRules& rules_;
   std::vector<Window> windows_;  // a closed one stays until all its frames are accounted for
   bool announced_;               // the last window's `added` has been given
   bool drop_wanted_;
   uint32_t began_by_era_ = UINT32_MAX;  // the first window's start is no time of a later era
   uint32_t dropped_in_era_ = 0;
+  ClusterTime dropped_by_{};  // a time of the era `dropped_by_era_` that is after the last drop
+  uint32_t dropped_by_era_ = 0;
 };
 
 }  // namespace framealign
