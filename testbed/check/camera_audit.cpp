@@ -599,6 +599,11 @@ bool CameraAudit::recorder_excused(const Fact& fact, const Debt& debt, const Fra
   if (gap == nullptr) return false;
   if (gap->reason == GapReason::superseded && may_be_superseded(fact)) return true;
   if (gap->reason == GapReason::late && ledger_.air().is_spare(fact)) return true;
+  // A replay does not wait for a silent machine that has a standby, and so lacks a picture until that one's keyframe.
+  const TrueTime began = findings_.run.start + output_.info.start;
+  if (gap->reason == GapReason::late && output_.info.rewind > 0s && fact.captured < began && saved_at > debt.passed &&
+      outages.overlaps({began, began}) && ledger_.air().partner_has_frames_in({fact.captured, fact.needs_until}))
+    return true;
   if (gap->reason == GapReason::expired) {
     const Span waiting{fact.captured, debt.passed};
     const bool fell_behind = output_.info.rewind > 0s || output_.faults.trouble.overlaps(waiting) ||

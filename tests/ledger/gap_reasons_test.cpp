@@ -87,6 +87,19 @@ class Merging : public testing::Test {
   std::function<void(uint32_t)> on_fetched_ = [](uint32_t /*era*/) {};
 };
 
+// A fetch has come back short, and the listing dates that hole by the end of all that its store had.
+TEST_F(Merging, AnOutputAtTheEndOfFullRingsDoesNotPassWhatIsHeldBehindAHole) {
+  rules_.floor = kStart + 30s;
+  shelf_.add(kRun,
+             {{0, 10, Standing::held, kStart, time_of(100)},
+              {10, 12, Standing::pending, kStart, time_of(100), Hindrance::unconfirmed},
+              {12, 101, Standing::held, kStart, time_of(100)}},
+             EntryKind::end);
+  take_groups();
+  EXPECT_GE(camera_.outlook().watermark, time_of(9));
+  EXPECT_LT(camera_.outlook().watermark, time_of(12));
+}
+
 // The output has gone past a take, whose newest entry is saved before its backlog.
 class PassedBacklog : public Merging {
  protected:

@@ -372,8 +372,9 @@ void CameraMerge::take_owed(Lane& lane, Group& group) {
   lane.place.named_before = header.seq + 1;
   // Another run's frame empties the decoder.
   for (Lane& other : runs_.lanes()) {
-    if (!rules_.decode_order && other.place.run == choice_.decoding() && header.run != choice_.decoding())
-      other.offer_pending_references(group);
+    if (other.place.run != choice_.decoding() || header.run == choice_.decoding()) continue;
+    if (!rules_.decode_order) other.offer_pending_references(group);
+    if (other.wait == Lane::Wait::passed && choice_.is_playing(other)) other.note_picture_went_on_at(header.instant);
   }
   if (header.basis == Basis::assumed) {
     give_beside_group(lane, frame, group);  // it is due like any other frame
@@ -403,6 +404,7 @@ std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group
     return GapReason::unsynced;
   if (header.instant < owed_.windows().front().from)
     return owed_.is_of_another_era(header) ? GapReason::unsynced : GapReason::awaiting_keyframe;
+  if (header.seq < lane.unmatched_before && header.instant < group.instant) return GapReason::late;
   if (choice_.is_superseded(lane) || (header.instant == group.instant && choice_.given_at() == group.instant))
     return GapReason::superseded;
   if (header.instant != group.instant || !subscribed() || !owed_.is_announced() ||
@@ -461,8 +463,12 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
     reason = rules_.has_silent_member ? GapReason::unavailable : GapReason::lost;
   if (!rules_.keep_unaligned && (step.reason == GapReason::late || step.reason == GapReason::unavailable))
     reason = reason_for_passed_hole(lane);
-  note_missed({lane.place.run, std::max(first, lane.place.named_before), step.end_seq}, reason);
-  lane.add_gap(first, step.end_seq, reason, group);
+  const auto name_up_to = [&](uint64_t end, GapReason why) {
+    note_missed({lane.place.run, std::max(first, lane.place.named_before), end}, why);
+    lane.add_gap(first, end, why, group);
+  };
+  if (reason == GapReason::superseded) name_up_to(std::min(lane.unmatched_before, step.end_seq), step.reason);
+  name_up_to(step.end_seq, reason);
   lane.place.is_entered = true;
 }
 

@@ -124,6 +124,8 @@ ClusterTime Lane::reach() const {
   // The frames behind a hole are held, and only one that keeps unaligned frames can afford to pass them.
   const bool may_pass = rules.keep_unaligned || obstacle->end == Stretch::kToEndOfRun;
   if (wait == Wait::passed && obstacle->first == last_obstacle.first && may_pass) return ClusterTime::max();
+  if (!may_pass && obstacle->hindrance == Hindrance::unconfirmed && supply.is_fetching_behind_hole())
+    return own_reach();
   const ClusterTime excused = is_hurried ? rules.floor : ClusterTime{};
   return std::max(own_reach(), may_pass ? excused : std::min(excused, obstacle->latest - 1ms));
 }
@@ -166,6 +168,14 @@ void Lane::offer_pending_references(Group& group) {
       group.to_decode.push_back({&camera, entry->header, entry->payload});
   }
   place.decoded = std::max(place.decoded, end);
+}
+
+// The other source could begin only at a keyframe.
+void Lane::note_picture_went_on_at(ClusterTime instant) {
+  const Duration period = place.rate.period();
+  const Duration blank = instant - place.last_time - period / 2;
+  const auto frames = static_cast<uint64_t>(std::max(blank, Duration{}) / period);
+  unmatched_before = std::min(place.seq + frames, place.unacknowledged_from);
 }
 
 void Lane::add_gap(uint64_t first, uint64_t end, GapReason reason, Group& group) {

@@ -60,6 +60,7 @@ struct Lane {
   void feed_decoder(std::vector<Frame>& frames);
   void offer_pending_references(Group& group);
 
+  void note_picture_went_on_at(ClusterTime instant);  // from another source, while this one was playing
   void add_gap(uint64_t first, uint64_t end, GapReason reason, Group& group);
   bool has_lost_its_run() const { return has_vanished && !place.has_ended; }
   void name_vanished(Group& group);
@@ -73,6 +74,7 @@ struct Lane {
   uint64_t last_lacking = 0;        // as of the last listing
   uint64_t held_until = 0;          // likewise: where its last stretch begins
   uint64_t unreachable_before = 0;  // by index: it hurried past such entries, which their source had saved
+  uint64_t unmatched_before = 0;    // by seq: it was playing, and no other source had a picture for these frames
   Cause cause = Cause::encoder;
   std::optional<Patience::Mark> progressed;     // or when that cause arose
   std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor

@@ -35,6 +35,7 @@ void RunSupply::follow(const ListedRun& listed) {
   listed_ = listed;
   doubt_unproven_losses();
   split_holes_at_what_is_in_hand();
+  date_holes_by_what_is_in_hand();
   if (may_split_) keep_to_own_part();
   // The reader has found a later keyframe before the start.
   if (listed.first() > next_) {
@@ -69,9 +70,16 @@ void RunSupply::split_holes_at_what_is_in_hand() {
     std::tie(parts.front().end, parts.front().latest) = std::pair(index, std::max(time, hole->earliest));
     std::tie(parts.back().first, parts.back().earliest) = std::pair(index + 1, std::min(time, hole->latest));
     std::erase_if(parts, [](const Stretch& part) { return part.first == part.end; });
-    for (Stretch& earlier : std::ranges::subrange(stretches.begin(), hole))
-      earlier.latest = std::min(earlier.latest, std::max(time, earlier.earliest));
     stretches.insert(stretches.erase(hole), parts.begin(), parts.end());
+  }
+}
+
+// A listing dates a hole that the rings have only just made by the end of all that its store had.
+void RunSupply::date_holes_by_what_is_in_hand() {
+  for (Stretch& stretch : listed_.stretches) {
+    if (stretch.standing == Standing::held) continue;
+    if (const auto after = hand_.lower_bound(stretch.end); after != hand_.end())
+      stretch.latest = std::min(stretch.latest, std::max(after->second.header.bundle_time, stretch.earliest));
   }
 }
 
@@ -106,6 +114,11 @@ std::optional<Range> RunSupply::next_fetch_behind_hole() {
   if (wanted.first == wanted.end) return std::nullopt;
   fetching_.add(wanted);
   return wanted;
+}
+
+bool RunSupply::is_fetching_behind_hole() const {
+  const Stretch* held = held_behind_hole();
+  return held != nullptr && !hand_.contains(held->first);
 }
 
 std::optional<uint64_t> RunSupply::bundle_behind_hole(ClusterTime until) const {
@@ -182,6 +195,7 @@ void RunSupply::note_fetched_some(std::vector<Entry> entries) {
       hand_.emplace(index, std::move(entry));
   }
   doubt_unproven_losses();
+  date_holes_by_what_is_in_hand();
   make_steps();
 }
 

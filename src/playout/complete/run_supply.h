@@ -79,6 +79,7 @@ class RunSupply {
 
   // To leave a hole behind that may still fill: fetch these, find where to part the run, and end this part there.
   std::optional<Range> next_fetch_behind_hole();
+  bool is_fetching_behind_hole() const;  // until then, the hole's end is only loosely dated
   std::optional<uint64_t> bundle_behind_hole(ClusterTime until) const;  // if it begins by then
   void end_at(uint64_t index);
 
@@ -95,6 +96,7 @@ class RunSupply {
  private:
   bool is_had(uint64_t index) const;  // or being fetched
   void doubt_unproven_losses();
+  void date_holes_by_what_is_in_hand();
   void keep_to_own_part();
   void split_holes_at_what_is_in_hand();
   const Stretch* held_behind_hole() const;
