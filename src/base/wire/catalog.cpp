@@ -155,8 +155,14 @@ void Catalog::forget(RecordKey key) {
   }
 }
 
+// The latest source's word comes first, so that every process makes the same of them.
 void Catalog::index(const KnownSource& source) {
-  for (const ManifestRun& run : source.manifest.runs) listings_[run.camera][run.run].push_back({&source, &run});
+  const auto seniority_of = [](const Listing& listing) { return seniority(listing.source->manifest); };
+  for (const ManifestRun& run : source.manifest.runs) {
+    std::vector<Listing>& listings = listings_[run.camera][run.run];
+    listings.insert(std::ranges::upper_bound(listings, seniority(source.manifest), std::greater(), seniority_of),
+                    {&source, &run});
+  }
   for (const SourceId earlier : source.manifest.predecessors) heirs_[earlier].insert(source.manifest.source);
 }
 

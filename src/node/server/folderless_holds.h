@@ -9,6 +9,6 @@ namespace framealign {
 // It has ended, and no recorder has ever spoken for it.
 bool is_folderless(const Hold& hold);
 // Whether the files of its key's other recordings have all that it is owed.
-bool is_written_elsewhere(const Hold& folderless, const std::vector<const Hold*>& others);
+bool is_written_elsewhere(const Hold& folderless, const std::vector<const Hold*>& others, const Catalog& catalog);
 
 }  // namespace framealign

@@ -180,7 +180,7 @@ void HoldDesk::release_folderless() {
   std::vector<const Hold*> others;
   for (const Known& known : known_ | std::views::values) others.push_back(&known.terms);
   const Hold& hold = known_.at(last_folderless_).terms;
-  if (is_written_elsewhere(hold, others)) release(hold);
+  if (is_written_elsewhere(hold, others, catalog_.catalog())) release(hold);
 }
 
 void HoldDesk::forget_released() {

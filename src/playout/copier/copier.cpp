@@ -50,6 +50,7 @@ Copier::Copier(Host& host, LedgerReader& reader, HoldKeeper* keeper, ChunkStore&
       scope_({}, std::move(options.sound), options.in_other_folders),
       context_{host, store, sink, options.patience, options.is_one_off},
       settled_through_(options.settled_through),
+      passed_over_(std::move(options.passed_over)),
       seen_through_(options.seen_through),
       last_saw_(host.now()),
       ticker_(host, kTick, [this] { tick(); }) {

@@ -25,6 +25,7 @@ struct CopierOptions {
   ClusterTime settled_through{};  // these two: by an earlier run
   ClusterTime seen_through{};
   std::vector<WrittenRange> in_other_folders;  // that it goes on from
+  Debts passed_over;  // it copies what it still can of these, but its hold does not answer for them
 };
 
 // Copies what the cluster has of some cameras to a sink. It fetches whatever is held and not yet kept, in any order.
@@ -129,6 +130,7 @@ class Copier {
   bool awaits_encoders_ = false;
   ClusterTime written_through_{};
   ClusterTime settled_through_;
+  Debts passed_over_;
   Debts behind_;  // what keeps those two apart
   ClusterTime seen_through_;
   MachineTime last_saw_;  // that enough members answered to know of every source

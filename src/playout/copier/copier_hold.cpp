@@ -103,7 +103,8 @@ Hold Copier::hold() {
   hold.start = scope_.first_term().start;
   hold.written_through = std::max(hold.from, settled_through_);
   const auto is_usual = [&](const Term& term) { return term.since == hold.from && term.until == ClusterTime::max(); };
-  if (!std::ranges::all_of(scope_.terms(), is_usual)) hold.debts = debts_of(scope_.terms());
+  if (!std::ranges::all_of(scope_.terms(), is_usual) || !passed_over_.empty())
+    hold.debts = without(debts_of(scope_.terms()), passed_over_);
   if (hold.to == end_) hold.end = end_occasion();
   std::ranges::copy(query.companions, std::back_inserter(hold.cameras));
   for (const Camera& camera : cameras_ | std::views::values)

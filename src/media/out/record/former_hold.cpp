@@ -20,10 +20,10 @@ Result<Hold> FormerHold::read() {
   });
 }
 
-Result<> FormerHold::leave_owing(const Debts& debts, bool with_sound) {
+Result<> FormerHold::leave_owing(const Debts& debts, bool with_sound, bool is_claimed) {
   Hold hold = hold_for(debts, with_sound, HoldState::complete);
   hold.to = std::ranges::max(debts, {}, &Debt::until).until;
-  hold.written_through = hold.from;  // so that nodes do not release it for the folder's own hold, which spans that time
+  if (is_claimed) hold.written_through = hold.from;
   keeper_.publish(std::move(hold));
   return wait_until([this] { return keeper_.is_stored() || !keeper_.refusal().empty(); });
 }

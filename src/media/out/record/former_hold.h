@@ -15,7 +15,9 @@ class FormerHold {
   bool try_to_release();  // call it until it is true
   // These wait for the nodes.
   Result<Hold> read();  // released, if they have none
-  Result<> leave_owing(const Debts& debts, bool with_sound);
+  // The nodes release it once other files have that time, unless it `is_claimed` by a pattern of a folder that lacks
+  // it.
+  Result<> leave_owing(const Debts& debts, bool with_sound, bool is_claimed);
 
  private:
   Result<> wait_until(const std::function<bool()>& done);

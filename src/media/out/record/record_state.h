@@ -70,10 +70,11 @@ struct Checkpoint {
   bool keeps_archive = false;
   WallTime holes_grew_at{};                    // by this machine's clock; zero if that is not known
   std::vector<WrittenRange> in_other_folders;  // that it has gone on from
+  Debts passed_over;  // of its terms: what it took on after its files had begun, and so may lack
   FRAMEALIGN_FIELDS(container, with_sound, asked_from, start, written_through, end, reached_end, cluster, hold, terms,
                     cameras, era_of_end, wire::kMayEnd, settled_through, former_holds, inode, is_retired, wire::kMayEnd,
                     seen_through, wire::kMayEnd, is_a_shows, turned_on_at, wire::kMayEnd, keeps_archive, wire::kMayEnd,
-                    holes_grew_at, wire::kMayEnd, in_other_folders)
+                    holes_grew_at, wire::kMayEnd, in_other_folders, wire::kMayEnd, passed_over)
 };
 
 std::vector<std::byte> encode_checkpoint(const Checkpoint& checkpoint);

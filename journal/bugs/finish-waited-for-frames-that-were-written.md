@@ -1,0 +1,20 @@
+# `finish` waited for frames that were written
+
+## Found by
+Three seeds of `sim --explore 1 --recordings --show-file`. Each ended with a false lack, and needed `--without`. Logging each version of each hold showed the first two.
+
+| Seed | Cause | Fix | Scenario |
+| --- | --- | --- | --- |
+| 97500473 | A used folder leaves the time that it has passed over in another hold. That was never released, since the folder's own hold spanned the time too. | The folder keeps what it has passed over, and its hold leaves that out. The nodes then release the other once some recording has written its time. | `show-adds-a-camera-whose-past-another-folder-writes` |
+| 120900004 | A hold with no folder asked for sound, and the only files of its 0.3 s were recorded without. No camera had any. | Sound counts only if one of its cameras has some, or a machine has yet to say. | `show-leaves-a-moment-to-a-recording-with-no-sound` |
+| 110900456 | A dead agent and its successor both list a run. One era ended at 11.9 s or at 28.6 s, by whose manifest a process had read first. So the nodes kept the run for a recording which saw that it was too early. | The catalog keeps a run's listings in the order of their sources. | `show-begins-a-folder-just-after-a-run-that-two-agents-list` |
+
+## Wrong guesses
+The third first looked like two estimates of a jump that differ, for which the recorder would have settled runs within some margin. Printing both sides showed the same jump, and different eras.
+
+## What was turned down
+- A used folder could simply not take on what it has passed over. But a camera whose files have not begun can still be written, and those frames would then be in no folder.
+- A replaced recording could stop waiting for a dead machine's last frames while one node is silent, since each acknowledged frame had two copies. That would end 4 of the 7 open holds that we traced. But if the node returned with more, no recorder would be left to write them. Retiring the node ends the wait.
+
+## What is left
+A pattern cannot leave out one camera, so a hold that a folder's pattern spans is still never released.
