@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <string>
 
 #include "node/sending/wires.h"
@@ -31,6 +32,8 @@ class LiveStore {
   void note_sent(size_t bytes) { sent_bytes_ += bytes; }
   Wires& wires() { return wires_; }
   Overload& overload() { return overload_; }
+  std::shared_ptr<const void> mark_live_link() const { return live_links_; }  // until the mark is destroyed
+  size_t live_links() const { return static_cast<size_t>(live_links_.use_count()) - 1; }
 
   virtual void read(std::vector<Wanted> wanted, RecordReader::Done done) = 0;  // entries that are not in memory
   virtual Duration listening_for() const = 0;
@@ -48,6 +51,7 @@ class LiveStore {
   uint64_t load_ = 0;
   Wires wires_;
   Overload overload_;
+  std::shared_ptr<const void> live_links_ = std::make_shared<char>();
 };
 
 }  // namespace framealign

@@ -15,6 +15,15 @@ constexpr Duration kLeastHold = 4ms;
 constexpr Duration kLongestHold = 25ms;
 constexpr Duration kTimeToStandIn = 100ms;  // this and the next: what the other holder is left with after that
 constexpr int kTripsToStandIn = 6;
+// A round costs about the same however little it sends, so a store with many links makes fewer on the light ones
+// (journal/what-a-link-costs.md).
+constexpr size_t kFewLinks = 32;
+constexpr Duration kThriftForEachLink = 2ms;  // beyond those
+constexpr Duration kLongestThrift = 80ms;     // within the grace that a reader gives its source
+constexpr int kSpareOverThrift = 3;
+constexpr double kLightRoundBytes = 64e3;  // one call sends no more
+constexpr Duration kLightRoundTime = 2ms;  // to cross its path
+constexpr Duration kThriftStep = 5ms;      // rounds of all links begin at multiples of it, and share a wake-up
 // TCP notices a loss by the packets that follow it, or else only after a long timeout.
 constexpr Duration kPulseOnLossyLink = 15ms;
 constexpr Duration kUsualHoldUp = 15ms;    // of a process that has CPU enough
@@ -67,10 +76,23 @@ bool LiveSender::batches(ClusterTime time, MachineTime now) {
 bool LiveSender::holds_briefly(ClusterTime time, Duration left_by_its_age, MachineTime now) {
   if (credit_.in_haste() || notices_.link.lossy()) return false;
   const Duration to_spare = std::min(time - falling_due(now), left_by_its_age);
-  const Duration hold = longest_batching(to_spare - kTimeToStandIn - kTripsToStandIn * round_trip());
-  if (hold < kLeastHold) return false;
-  catch_up_by(now + std::min(hold, kLongestHold));
+  const Duration free = to_spare - kTimeToStandIn - kTripsToStandIn * round_trip();
+  const Duration usual = std::min(longest_batching(free), kLongestHold);
+  if (usual < kLeastHold) return false;
+  const Duration thrifty = std::min(free / kSpareOverThrift, thrifty_hold_);
+  catch_up_by(std::max(now + usual, next_multiple(now + thrifty, kThriftStep) - kThriftStep));
   return true;
+}
+
+Duration LiveSender::longest_thrifty_hold() const {
+  const size_t links = store_.live_links();
+  if (links <= kFewLinks || credit_.pace > 0) return 0ns;
+  const Duration wanted = std::min(static_cast<int64_t>(links - kFewLinks) * kThriftForEachLink, kLongestThrift);
+  const LinkMeter& meter = flow_.meter();
+  const double train_rate = meter.facts().train_rate;
+  const double light =
+      train_rate > 0 ? std::min(train_rate * to_seconds(kLightRoundTime), kLightRoundBytes) : kLightRoundBytes;
+  return meter.rate() * to_seconds(wanted) > light ? from_seconds(light / meter.rate()) : wanted;
 }
 
 void LiveSender::catch_up_by(MachineTime time) {
@@ -81,6 +103,7 @@ void LiveSender::begin_round(MachineTime now) {
   if (std::exchange(catch_up_at_, MachineTime::max()) != MachineTime::max()) catch_up_timer_->cancel();
   batched_from_ = ClusterTime::max();
   flow_.measure(now);
+  thrifty_hold_ = longest_thrifty_hold();
 }
 
 void LiveSender::end_round(MachineTime now) {

@@ -75,6 +75,7 @@ class LiveSender {
 
  private:
   void catch_up_by(MachineTime time);
+  Duration longest_thrifty_hold() const;
   MachineTime due_time(ClusterTime time) const { return credit_time_ + (time - credit_.since); }
   bool may_send(MachineTime now, MachineTime due);
   bool lacks_cpu(MachineTime now);
@@ -95,6 +96,8 @@ class LiveSender {
   bool notices_scheduled_ = false;
   bool notices_go_first_ = false;
   MachineTime opened_at_ = host_.now();
+  std::shared_ptr<const void> mark_ = store_.mark_live_link();
+  Duration thrifty_hold_{};  // the longest, as of the last round
   MachineTime catch_up_at_ = MachineTime::max();
   ClusterTime batched_from_ = ClusterTime::max();  // the earliest entry that waits for that
   std::unique_ptr<Timer> notice_timer_ = host_.make_timer([this] { send_notices(); });
