@@ -115,12 +115,25 @@ void LaneLink::work() {
   if (way_ == Way::lane) next = watch_lane(now);
   if (way_ != Way::lane) next = look_for_lane(now);
   if (way_ == Way::lane) next = std::min(next, lane_->sender.send(now));
-  if (!lane_->intake_is_lent)
-    next = std::min(next, lane_->intake->receiver().report_if_asked(now, lane_->sender.next_ride(now)));
+  if (!lane_->intake_is_lent) next = std::min(next, report(now));
   lane_->port->flush();
   if (way_ == Way::lane) compare_with_tcp(now);
   if (std::exchange(lane_->wake_at, next) == next) return;
   next == MachineTime::max() ? lane_->timer->cancel() : lane_->timer->set(next);
+}
+
+void LaneLink::expect_answers_every(Duration interval) {
+  more_leisure_ = std::clamp(interval + interval / 4 - lane::kLeisure, 0ns, lane::kMostMoreLeisure);
+}
+
+// While answers are rare, it sends a report alone only where the peer would otherwise hear nothing for too long.
+MachineTime LaneLink::report(MachineTime now) {
+  lane::Receiver& receiver = lane_->intake->receiver();
+  const lane::Sender& sender = lane_->sender;
+  receiver.take_more_leisure(more_leisure_);
+  if (more_leisure_ == 0ns || sender.last_sent() == now) return receiver.report_if_asked(now, sender.next_ride(now));
+  const MachineTime last_spoke = std::max(sender.last_sent(), receiver.last_report());
+  return receiver.report_if_asked(now, last_spoke + lane::kLeisure + more_leisure_);
 }
 
 void LaneLink::compare_with_tcp(MachineTime now) {
@@ -305,7 +318,8 @@ LinkFacts LaneLink::facts() const {
     facts.packets_resent += by_lane.packets_resent;
   }
   if (lane_->last_data) facts.silence = std::min(facts.silence, now - *lane_->last_data);
-  facts.kernel_silence = std::min(facts.kernel_silence, now - lane_->heard_at);
+  const Duration unexplained = std::max(now - lane_->heard_at - lane_->sender.peers_more_leisure(), 0ns);
+  facts.kernel_silence = std::min(facts.kernel_silence, unexplained);
   return facts;
 }
 

@@ -22,6 +22,7 @@ class LaneLink final : public Link, private Link::Handler, private PacketPort::H
   Handler& accept(std::unique_ptr<Link> connection);
   void offer_lane();             // before anything else is sent
   size_t waiting_bytes() const;  // that have come out of turn
+  void expect_answers_every(Duration interval);  // from this end, so its lane's reports can wait to ride with them
 
   void send(uint8_t type, ByteView body, Bytes payload) override;
   void set_urgency(std::optional<Urgency> urgency) override { connection_->set_urgency(urgency_ = urgency); }
@@ -54,6 +55,7 @@ class LaneLink final : public Link, private Link::Handler, private PacketPort::H
   void collect_batch();
   void take_from_lane();
   void work();
+  MachineTime report(MachineTime now);
   void compare_with_tcp(MachineTime now);
   MachineTime watch_lane(MachineTime now);
   MachineTime look_for_lane(MachineTime now);
@@ -70,6 +72,7 @@ class LaneLink final : public Link, private Link::Handler, private PacketPort::H
   bool accepted_ = false;
   bool closed_ = false;
   std::optional<Urgency> urgency_;
+  Duration more_leisure_{};  // that its reports take
   uint64_t sent_ = 0;  // messages
   uint64_t received_ = 0;
   uint64_t next_by_tcp_ = 0;

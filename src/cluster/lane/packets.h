@@ -27,6 +27,7 @@ enum class Asks : uint8_t {
   at_leisure = 2,  // within kLeisure, so that it can ride with what the receiver sends next
 };
 inline constexpr Duration kLeisure = 25ms;
+inline constexpr Duration kMostMoreLeisure = 50ms;  // that a receiver which seldom sends may say that it takes
 
 // Begins every packet but a report.
 struct PacketHead {
@@ -80,9 +81,10 @@ struct Report {
   uint32_t train_bytes = 0;   // in all, of the packets that followed another of their train,
   uint32_t train_us = 0;      // and the time from those others to them
   uint32_t beside_bytes = 0;  // in all, that other senders' lanes have brought the same output
+  uint8_t more_leisure_ms = 0;  // that the next reports may take, beyond kLeisure
   std::vector<Hole> holes;
   FRAMEALIGN_FIELDS(kind, stream, in_order, known_from, end, held_us, overtaken_us, train_bytes, train_us, beside_bytes,
-                    holes)
+                    more_leisure_ms, holes)
 };
 
 // The count with these low bits that is nearest to `near`. It is negative if the peer is wrong.

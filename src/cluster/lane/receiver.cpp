@@ -109,8 +109,10 @@ Result<> Receiver::take_block(ByteView bytes) {
 
 MachineTime Receiver::report_if_asked(MachineTime now, MachineTime next_ride) {
   for (const Report& report : std::exchange(early_reports_, {})) send(report);
-  const MachineTime due = at_leisure_since_ ? std::min(next_ride, *at_leisure_since_ + kLeisure) : MachineTime::max();
+  const Duration leisure = kLeisure + report_.more_leisure_ms * 1ms;
+  const MachineTime due = at_leisure_since_ ? std::min(next_ride, *at_leisure_since_ + leisure) : MachineTime::max();
   if (!asked_ && now < due) return due;
+  last_report_ = now;
   send(make_report(now));
   return MachineTime::max();
 }
@@ -130,6 +132,7 @@ const Report& Receiver::make_report(MachineTime now) {
   report_.end = static_cast<uint32_t>(end_);
   report_.held_us = in_us(std::max(now - last_arrival_, 0ns));
   report_.overtaken_us = in_us(overtaken_by_);
+  report_.more_leisure_ms = static_cast<uint8_t>(more_leisure_ / 1ms);
   report_.holes.clear();
   for (const Missing& hole : missing_)
     report_.holes.push_back({static_cast<uint32_t>(hole.first), static_cast<uint32_t>(hole.end - hole.first)});

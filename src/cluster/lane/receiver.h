@@ -20,6 +20,8 @@ class Receiver {
   // A report that is asked for at leisure waits until `next_ride`, when this end expects to send something else.
   // Says when to call it again.
   MachineTime report_if_asked(MachineTime now, MachineTime next_ride = MachineTime::min());
+  void take_more_leisure(Duration more) { more_leisure_ = more; }  // once a report has said so
+  MachineTime last_report() const { return last_report_; }
 
   InboundStream& stream() { return stream_; }
   const InboundStream& stream() const { return stream_; }
@@ -57,6 +59,8 @@ class Receiver {
   size_t unreported_holes_ = 0;
   std::optional<MachineTime> unreported_since_;
   std::optional<MachineTime> at_leisure_since_;
+  Duration more_leisure_{};
+  MachineTime last_report_ = MachineTime::min();
   bool asked_ = false;
   uint8_t train_ = 0;
   MachineTime last_arrival_;

@@ -97,8 +97,12 @@ MachineTime Sender::next_ride(MachineTime now) const {
   return last_sent_ < now && last_pause_ < kLeisure ? last_sent_ + kLeisure : now;
 }
 
+Duration Sender::peers_more_leisure() const {
+  return at_leisure_ ? std::min<Duration>(report_.more_leisure_ms * 1ms, kMostMoreLeisure) : 0ns;
+}
+
 Duration Sender::time_to_answer() const {
-  return path_.round_trip() + std::clamp(6 * probe_delay(), kLongestHold / 2, kSilence);
+  return path_.round_trip() + std::clamp(6 * probe_delay(), kLongestHold / 2, kSilence) + peers_more_leisure();
 }
 
 bool Sender::is_stuck() const { return losses_in_a_row_ >= kMostLossesInARow; }
@@ -118,7 +122,7 @@ double Sender::sending_rate() const { return path_.train_rate() / (1 - path_.usu
 
 // How many bytes may be on their way.
 size_t Sender::window(MachineTime now) {
-  const Duration silence = now < peer_reads_in_turns_until_ ? kSilence : kSilence / 2;
+  const Duration silence = (now < peer_reads_in_turns_until_ ? kSilence : kSilence / 2) + peers_more_leisure();
   if (now > unanswered_since_.value_or(now) + path_.round_trip() + silence || flight_.packets() >= kMostFlying) {
     share_.give_up();
     return 0;
@@ -179,7 +183,7 @@ MachineTime Sender::send(MachineTime now) {
   if (has_more()) wake = std::min(wake, now < free_at_ ? free_at_ : now + kHeldPoll);
   if (in_train_) return wake;
   const auto probe_at = [this] {
-    if (at_leisure_) return last_sent_ + kProbeAtLeisure;
+    if (at_leisure_) return last_sent_ + kProbeAtLeisure + peers_more_leisure();
     return last_sent_ + std::min(probe_delay() * (1 << std::min(probes_in_a_row_, 8)), kLatestProbe);
   };
   // Once only probes are unanswered, another would keep a far lane busy for good.

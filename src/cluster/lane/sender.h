@@ -37,6 +37,8 @@ class Sender {
   Duration time_to_answer() const;  // after which a silent lane is suspect
   // By when its next packet will probably leave: `now` if one just has, or if it sends too seldom to say.
   MachineTime next_ride(MachineTime now) const;
+  MachineTime last_sent() const { return last_sent_; }
+  Duration peers_more_leisure() const;  // by which it may rightly be later than usual with its next report
   LinkFacts facts() const;
 
  private:

@@ -15,6 +15,7 @@ class Session {
   virtual void on_hung_up() {}  // the peer's side has closed the link; on_closed() follows
   virtual void on_closed(const std::string& /*reason*/) {}
   virtual bool needs_heartbeats() const { return true; }
+  virtual Duration answer_interval() const { return {}; }  // if it answers a busy peer only so often
   virtual size_t streams_served() const { return 0; }
 };
 

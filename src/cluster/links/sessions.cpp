@@ -96,6 +96,7 @@ Result<> Sessions::Accepted::check() {
     return failure("nothing came for {:.0f} s", to_seconds(kSilenceLimit));
   }
   if (link.queued_bytes() > kMaxQueuedBytes) return failure("the peer does not read what it is sent");
+  link.expect_answers_every(session->answer_interval());
   return session->check();
 }
 

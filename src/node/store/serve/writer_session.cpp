@@ -284,9 +284,17 @@ void WriterSession::on_outcome(uint32_t slot, Position position, bool saved) {
 
 void WriterSession::on_forgotten(uint32_t slot, Range entries) { append_range(receipt_.forgotten, slot, entries); }
 
+Duration WriterSession::answer_interval() const {
+  const bool can_wait = from_agent_ && last_heard_ >= hurry_until_ && !receipt_.in_haste;
+  return can_wait ? store_.receipt_interval() : Store::kCommitInterval;
+}
+
 void WriterSession::on_commit() {
   if (!expected_.empty()) confirm_expected();
-  if (!receipt_.saved.empty()) send_receipt();
+  if (receipt_.saved.empty()) return;
+  const Duration interval = answer_interval();
+  if (interval == Store::kCommitInterval || host_.now() >= last_receipt_ + interval - Store::kCommitInterval / 2)
+    send_receipt();
 }
 
 void WriterSession::on_tick(MachineTime now) {
@@ -299,10 +307,11 @@ void WriterSession::on_tick(MachineTime now) {
   if (!expected_.empty()) on_commit();
   for (Slot& slot : slots_) tell_who_has_the_name(slot, now);
   const bool has_news =
-      receipt_.received > confirmed_ || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
+      receipt_.received > confirmed_ || !receipt_.saved.empty() || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
       receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
       (from_agent_ && (store_.gate().saves_until() || receipt_.saves_after != store_.gate().saves_after()));
-  if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
+  const Duration usual_wait = std::max(store_.intake_interval(), answer_interval());
+  if (has_news && now - last_receipt_ > usual_wait + kCommitAllowance) send_receipt();
   bytes_since_tick_ = 0;
   link_.read_every(can_wait_for_commit(now) ? store_.intake_interval() : 0ns);
 }

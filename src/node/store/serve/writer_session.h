@@ -26,6 +26,7 @@ class WriterSession : public Session, private Store::Writer {
   ~WriterSession() override;
 
   Result<> on_message(Message& message) override;
+  Duration answer_interval() const override;
   bool call_on_air(const PutOnAir& request);  // false unless it is that source, and stands by
 
  private:
