@@ -85,12 +85,23 @@ Duration Sender::probe_delay() const {
   return std::clamp((time_to_spare_ - 2 * path_.round_trip()) / 16, kSoonestProbe, latest);
 }
 
+bool Sender::is_clean(MachineTime now) const { return now > last_loss_at_ + kLossMemory; }
+
+// On a far path, many probes fit in a round trip, and each brings a report. While it loses nothing, one is enough
+// until an answer is overdue.
+MachineTime Sender::next_probe(MachineTime now) const {
+  if (at_leisure_) return last_sent_ + kProbeAtLeisure + peers_more_leisure();
+  const MachineTime usual = last_sent_ + std::min(probe_delay() * (1 << std::min(probes_in_a_row_, 8)), kLatestProbe);
+  if (probes_in_a_row_ == 0 || !unanswered_since_ || path_.least_round_trip() < kFarPath || !is_clean(now)) return usual;
+  return std::max(usual, std::min(last_sent_, *unanswered_since_) + path_.round_trip());
+}
+
 // A late report costs nothing on a near, clean path, with time to spare and most of the window free. An output's
 // requests have no deadlines, but frames wait for them.
 bool Sender::is_at_leisure(MachineTime now) const {
-  const bool is_clean = now > last_loss_at_ + kLossMemory && path_.least_round_trip() < kFarPath;
+  const bool is_near = path_.least_round_trip() < kFarPath;
   const bool has_time = time_to_spare_ > kSpareForLeisure && !hurried_ && !share_.is_an_outputs();
-  return is_clean && has_time && !limit_ && 4 * (flight_.bytes() + unsent_bytes()) < window_;
+  return is_near && is_clean(now) && has_time && !limit_ && 4 * (flight_.bytes() + unsent_bytes()) < window_;
 }
 
 MachineTime Sender::next_ride(MachineTime now) const {
@@ -182,14 +193,10 @@ MachineTime Sender::send(MachineTime now) {
   in_train_ = !is_held(now) && has_more() && in_train_;
   if (has_more()) wake = std::min(wake, now < free_at_ ? free_at_ : now + kHeldPoll);
   if (in_train_) return wake;
-  const auto probe_at = [this] {
-    if (at_leisure_) return last_sent_ + kProbeAtLeisure + peers_more_leisure();
-    return last_sent_ + std::min(probe_delay() * (1 << std::min(probes_in_a_row_, 8)), kLatestProbe);
-  };
   // Once only probes are unanswered, another would keep a far lane busy for good.
   if (!owes_bytes()) return wake;
-  if (now >= probe_at()) send_probe(now);
-  return std::min(wake, probe_at());
+  if (now >= next_probe(now)) send_probe(now);
+  return std::min(wake, next_probe(now));
 }
 
 void Sender::send_train(MachineTime now) {

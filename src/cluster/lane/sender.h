@@ -64,6 +64,8 @@ class Sender {
   Duration waited(MachineTime now) const;
   double pressure(MachineTime now) const;
   Duration probe_delay() const;
+  MachineTime next_probe(MachineTime now) const;
+  bool is_clean(MachineTime now) const;  // it has lost nothing lately
   bool is_at_leisure(MachineTime now) const;
 
   PacketPort& port_;
