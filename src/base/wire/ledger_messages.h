@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/wire/range_set.h"
+#include "base/wire/relief.h"
 #include "base/wire/session.h"
 
 // Listing and fetching by position, on a link opened with Purpose::ledger. A store says only what it has on disk.
@@ -106,9 +107,10 @@ struct Inventory {
   std::vector<std::string> new_cameras;  // any that it has frames of and the key may watch, each told once a query
   std::vector<std::string> forbidden;    // the query's names that the key may not watch
   Membership membership;
-  Duration least_delay{};  // of the key
+  Duration least_delay{};        // of the key
+  Relief relief = Relief::none;  // from `history` on, it puts fetches off, so another holder is better
   FRAMEALIGN_FIELDS(number, is_last, coverage, draining, horizon, at_risk, oldest, found_until, runs, new_cameras,
-                    forbidden, wire::kMayEnd, membership, wire::kMayEnd, least_delay)
+                    forbidden, wire::kMayEnd, membership, wire::kMayEnd, least_delay, relief)
 };
 
 inline constexpr size_t kMaxOpenEntryFetches = 8192;  // on one link

@@ -40,8 +40,9 @@ std::optional<Fetcher::Offer> Fetcher::best_offer(const Job& job, Range entries,
   if (evidence == nullptr) return std::nullopt;
   const auto rank = [&](const Offer& offer) {
     const Load& load = loads_[offer.copy->store];
-    return std::tuple(offer.entries.first, offer.copy->store->is_silent(now), now < load.shunned_until,
-                      lister_.is_a_last_resort(*offer.copy->store), load.bytes);
+    const LedgerLink& store = *offer.copy->store;
+    return std::tuple(offer.entries.first, store.is_silent(now), lister_.puts_off_fetches(store),
+                      now < load.shunned_until, lister_.is_a_last_resort(store), load.bytes);
   };
   std::optional<Offer> best;
   for (const RunEvidence::Copy& copy : evidence->copies()) {
@@ -177,6 +178,9 @@ bool Fetcher::is_overtaken(const Request& request, MachineTime now) {
   const LedgerLink& rival = *other->copy->store;
   if (rival.is_silent(now)) return false;
   if (is_silent) return true;  // any queue that moves is better than a store that may be dead
+  // One that puts fetches off still sends a trickle, and so seems to be at work.
+  if (const bool is_put_off = lister_.puts_off_fetches(*request.store); is_put_off != lister_.puts_off_fetches(rival))
+    return is_put_off;
   if (now < loads_[&rival].shunned_until) return false;
   // One that is at work only shares its queue. On a far path, a link that has been left idle is slow to speed up again.
   const Load& own = loads_[request.store];

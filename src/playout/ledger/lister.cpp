@@ -240,6 +240,11 @@ const RunEvidence* Lister::evidence_of(const RunKey& run) const {
   return found == runs_.end() ? nullptr : &found->second;
 }
 
+bool Lister::puts_off_fetches(const LedgerLink& store) const {
+  const auto found = dialogues_.find(&store);
+  return found != dialogues_.end() && found->second.summary.relief >= Relief::history;
+}
+
 bool Lister::is_a_last_resort(const LedgerLink& store) const {
   const auto found = dialogues_.find(&store);
   return (found != dialogues_.end() && found->second.summary.draining) || archives_.notice_of(store) != nullptr;

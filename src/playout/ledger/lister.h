@@ -38,6 +38,7 @@ class Lister {
   std::optional<MachineTime> ready_by() const { return ready_by_; }  // a review then finds it so, with no more answers
   const Listing& listing() const { return listing_; }
   const RunEvidence* evidence_of(const RunKey& run) const;
+  bool puts_off_fetches(const LedgerLink& store) const;  // since it is short of CPU
   bool is_a_last_resort(const LedgerLink& store) const;  // it is draining, or an archive
   // A member had a newer one when its present link first answered, so the time of day may have changed meanwhile.
   bool has_missed_a_view(const View& view) const;

@@ -132,6 +132,7 @@ std::vector<Inventory> RunInventory::answer(uint64_t number, ClusterTime release
   summary.horizon = store_.ring().horizon();
   summary.at_risk = store_.ring().at_risk();
   summary.least_delay = peer_.least_delay;
+  summary.relief = store_.overload().relief();
   summary.oldest = store_.ring().oldest();
 
   std::vector<Inventory> parts;
