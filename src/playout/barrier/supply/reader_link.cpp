@@ -118,6 +118,12 @@ bool ReaderLink::flowing(MachineTime now) const {
   return now < last_payload_ + kLongestTrickle + 3 * distance() && lag_.answered_as_of() >= last_cut_ && !silent(now);
 }
 
+bool ReaderLink::waits_only_for_cpu(MachineTime now) const {
+  if (!is_short_of_cpu(now) || figures_.lossy()) return false;
+  const LinkFacts path = facts();
+  return path.round_trip < path.least_round_trip + kShortQueue;
+}
+
 bool ReaderLink::has_long_lacked_cpu(MachineTime now) const {
   return is_short_of_cpu(now) && short_of_cpu_at_ > short_of_cpu_since_ + kTimeToMeasure;
 }

@@ -57,6 +57,7 @@ class ReaderLink : public NodeLink {
   bool silent(MachineTime now) const;
   // Its store then decides what to leave out, and its queue says nothing of the link.
   bool is_short_of_cpu(MachineTime now) const { return now < short_of_cpu_at_ + 1s; }
+  bool waits_only_for_cpu(MachineTime now) const;              // and its path shows neither a queue nor loss
   bool has_long_lacked_cpu(MachineTime now) const;             // and was not just held up once
   bool is_overloaded() const { return is_overload(relief_); }  // so whatever it sends twice costs another frame
   bool leaves_cameras_out() const { return relief_ == Relief::cameras; }

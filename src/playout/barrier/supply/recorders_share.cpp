@@ -25,7 +25,7 @@ void RecordersShare::review(Feeds& feeds, const CameraBudget::Links& links, doub
   for (const auto& link : feeds.links())
     taken += is_in_use(*link, now) ? static_cast<double>(link->figures().to_recorders) : 0;
   const Duration elapsed = std::min(now - std::exchange(reviewed_at_, now), RecentRate::kWindow);
-  if (links.behind < CameraBudget::kFull) {
+  if (!links.path_is_behind) {
     kept_up_at_ = now;
     if (pace_ > 0) pace_ += (pace_ + need) * to_seconds(elapsed) / to_seconds(kDoublingTime);
     if (pace_ > 2 * (taken + need)) pace_ = 0;

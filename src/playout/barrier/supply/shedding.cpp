@@ -228,8 +228,10 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
     if (feed->supply.shed()) continue;
     if (feed->to_spare > 0ns) links.to_spare = std::min(links.to_spare, feed->to_spare);
     const ReaderLink* source = feed->supply.source();
-    if (source != nullptr && source->flowing(now))
-      links.behind = std::max(links.behind, wait_on(*source, now, others_queue));
+    if (source == nullptr || !source->flowing(now)) continue;
+    const Duration wait = wait_on(*source, now, others_queue);
+    links.behind = std::max(links.behind, wait);
+    links.path_is_behind = links.path_is_behind || (wait >= CameraBudget::kFull && !source->waits_only_for_cpu(now));
   }
   return links;
 }
