@@ -11,7 +11,9 @@ namespace framealign::rig {
 class Reading {
  public:
   Reading(Rig& rig, const std::string& name, Identity key = {})
-      : computer(rig.world.add_computer(name)), world_(rig.world) {
+      : Reading(rig, rig.world.add_computer(name), std::move(key)) {}
+  Reading(Rig& rig, sim::Computer& on, Identity key = {}) : computer(on), world_(rig.world) {
+    const std::string& name = on.name();
     LedgerOptions options{name};
     for (const Rig::Seat& seat : rig.seats) options.nodes.push_back(seat.computer->address());
     reader =

@@ -47,6 +47,7 @@ struct End {
   uint64_t received = 0;
   Duration worst{};
   std::optional<std::string> closed;
+  Duration answer_interval{};
 };
 
 struct Served : Session {
@@ -56,6 +57,7 @@ struct Served : Session {
     return {};
   }
   void on_closed(const std::string& reason) override { end.closed = reason; }
+  Duration answer_interval() const override { return end.answer_interval; }
   End& end;
 };
 
@@ -211,6 +213,51 @@ TEST_P(Lanes, ReportsWaitForTheNextAnswerUnlessFramesAreUrgent) {
   const uint64_t at_leisure = bytes_back_for_each_answer(1s);
   EXPECT_LT(2 * at_leisure, bytes_back_for_each_answer(50ms));
   world.run_for(1s);
+  expect_all_arrived();
+}
+
+TEST_P(Lanes, ReportsWaitForRareAnswersTooAndThatIsNoSilence) {
+  connect();
+  server.answer_interval = 40ms;
+  sessions.check();
+  Duration longest_silence{};
+  const auto bytes_back_in = [&](int steps, Duration step, int steps_to_an_answer) {
+    const uint64_t before = b.sent.bytes;
+    for (int each = 0; each < steps; ++each, world.run_for(step)) {
+      link->set_urgency({{dialer.now(), dialer.now() + 200ms}});
+      client.send(*link, 500);
+      if (each % steps_to_an_answer == 0) server.send(*accepted, 0);
+      longest_silence = std::max(longest_silence, link->facts().kernel_silence);
+    }
+    return b.sent.bytes - before;
+  };
+  bytes_back_in(100, 4ms, 10);
+  longest_silence = server.worst = 0ns;
+  const uint64_t with_rare_answers = bytes_back_in(1000, 4ms, 10);
+  EXPECT_LT(with_rare_answers, bytes_back_in(500, 4ms, 5) * 11 / 10) << "as many answers, twice as often";
+  EXPECT_LT(longest_silence, 25ms);
+  EXPECT_LT(server.worst, 2ms) << "no frame waited for a report";
+  world.run_for(1s);
+  expect_all_arrived();
+}
+
+TEST_P(Lanes, AFarCleanPathCostsAFrameOneProbeAndStillMendsItsFirstLoss) {
+  set_path(140ms, 1000, 30ms);
+  connect();
+  const auto send_frames = [&](int count) {
+    for (int frame = 0; frame < count; ++frame, world.run_for(20ms)) {
+      link->set_urgency({{dialer.now(), dialer.now() + 200ms}});
+      client.send(*link, 500);
+    }
+  };
+  send_frames(50);
+  const uint64_t before = b.sent.bytes;
+  send_frames(100);
+  EXPECT_LT((b.sent.bytes - before) / 100, 250) << "two reports";
+  a.up.congestion.loss = 1;
+  send_frames(1);
+  a.up.congestion.loss = 0;
+  world.run_for(400ms);
   expect_all_arrived();
 }
 

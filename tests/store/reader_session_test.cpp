@@ -188,6 +188,58 @@ TEST_F(ReaderSessionTest, ANewFrameWaitsBrieflyForOthersUnlessTheOtherHolderNeed
   EXPECT_EQ(wait_with(120ms), 0);
 }
 
+class CrowdedStore : public ReaderSessionTest {
+ protected:
+  CrowdedStore() {
+    while (others_.size() < 100) others_.emplace_back(process_, store_, sources_, others_link_);
+    give_credit();
+    drain();
+    world_.run_for(2s);
+  }
+
+  struct Cost {
+    size_t rounds = 0;
+    Duration longest_wait{};
+  };
+  // For three seconds, with a credit every 150 ms.
+  Cost play(Duration to_spare, size_t frame_bytes) {
+    StoredCamera& camera = *store_.open_camera("0", Store::Use::writing).value();
+    Cost cost;
+    for (int frame = 0; frame < 300; ++frame, ++index_) {
+      const ClusterTime time = kFirstFrame + kPeriod * index_;
+      if (frame == 150) link_.notices.clear();  // its rate has been measured
+      if (frame % 15 == 0) {
+        EXPECT_TRUE(ask(Advance{.since = time - to_spare, .until = time + 1s, .in_time_below = 999}));
+      }
+      Entry entry{.payload = Bytes::stand_in(wire::encode(index_), frame_bytes)};
+      entry.header = {.run = kRun, .index = index_, .seq = index_, .bundle_time = time, .instant = time};
+      store_.hold(camera, std::move(entry), true, 0ns);
+      link_.unsent = 0;
+      world_.run_for(kPeriod);
+      const uint64_t waiting = index_ - link_.frames.back().header.index;
+      if (frame >= 150) cost.longest_wait = std::max(cost.longest_wait, kPeriod * static_cast<int64_t>(waiting));
+    }
+    cost.rounds = link_.notices.size() * 2 / 3;
+    return cost;
+  }
+
+  HeldLink others_link_;
+  std::deque<ReaderSession> others_;
+  uint64_t index_ = kFrames;
+};
+
+TEST_F(CrowdedStore, ALightLinkCostsFewRoundsASecondAndLeavesMostOfItsTimeToSpare) {
+  const Cost at_400 = play(400ms, 1000);
+  EXPECT_LE(at_400.rounds, 14);
+  EXPECT_LE(at_400.longest_wait, 80ms);
+  const Cost at_250 = play(250ms, 1000);
+  EXPECT_LE(at_250.rounds, 27);
+  EXPECT_LE(at_250.longest_wait, 50ms);
+  EXPECT_EQ(play(120ms, 1000).longest_wait, 0ms);
+}
+
+TEST_F(CrowdedStore, AHeavyLinkWaitsNoLongerThanOnAnyStore) { EXPECT_LE(play(400ms, 30'000).longest_wait, 25ms); }
+
 TEST_F(ReaderSessionTest, FramesThatFallDueInTheQueueGoWithoutTheirPayloads) {
   give_credit(100ms);
   world_.run_for(300ms);

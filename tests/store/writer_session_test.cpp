@@ -9,6 +9,7 @@ struct AgentsLink : Link {
   void send(uint8_t type, ByteView body, Bytes /*payload*/) override {
     if (type != static_cast<uint8_t>(Receipt::kType)) return;
     const Receipt receipt = wire::decode<Receipt>(body).value_or(Receipt{});
+    ++receipts;
     for (const auto& [slot, range] : receipt.saved) confirmed[slot].add(range);
   }
   size_t queued_bytes() const override { return 0; }
@@ -16,6 +17,7 @@ struct AgentsLink : Link {
   std::string peer_address() const override { return "agent"; }
 
   Identity identity;
+  int receipts = 0;
   std::map<uint32_t, RangeSet> confirmed;  // by slot
 };
 
@@ -72,6 +74,25 @@ TEST_F(GatheredFrames, AreSavedThoughTheOneThatWasToFollowNeverComes) {
   ASSERT_TRUE(take_frame(0, true));
   world_.run_for(1s);
   EXPECT_EQ(link_.confirmed[0].size(), 1);
+}
+
+TEST_F(GatheredFrames, GetAReceiptForEverySecondCommitOnceAgentsAreMany) {
+  auto receipts_in_a_second = [&, index = uint64_t{0}]() mutable {
+    link_.receipts = 0;
+    for (int frame = 0; frame < 100; ++frame, world_.run_for(10ms)) EXPECT_TRUE(take_frame(index++, false));
+    EXPECT_GE(link_.confirmed[0].size(), index - 6);
+    return link_.receipts;
+  };
+  EXPECT_NEAR(receipts_in_a_second(), 50, 1);
+  AgentsLink others_link;
+  std::deque<WriterSession> others;
+  while (others.size() < 40)
+    others.emplace_back(*process_, *store_, relays_, catalog_, others_link, Hello{.purpose = Purpose::publish},
+                        nullptr);
+  EXPECT_NEAR(receipts_in_a_second(), 25, 1);
+  SendScheduler::Flow in_haste(store_->wires().toward(link_), [] { return LinkFacts{}; }, [] {});
+  in_haste.note_haste(true, process_->now());
+  EXPECT_NEAR(receipts_in_a_second(), 50, 2);
 }
 
 }  // namespace

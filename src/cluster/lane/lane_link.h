@@ -20,8 +20,8 @@ class LaneLink final : public Link, private Link::Handler, private PacketPort::H
 
   void connect(const Address& to) { connection_ = host_.connect(to, *this); }
   Handler& accept(std::unique_ptr<Link> connection);
-  void offer_lane();             // before anything else is sent
-  size_t waiting_bytes() const;  // that have come out of turn
+  void offer_lane();                             // before anything else is sent
+  size_t waiting_bytes() const;                  // that have come out of turn
   void expect_answers_every(Duration interval);  // from this end, so its lane's reports can wait to ride with them
 
   void send(uint8_t type, ByteView body, Bytes payload) override;
@@ -73,7 +73,7 @@ class LaneLink final : public Link, private Link::Handler, private PacketPort::H
   bool closed_ = false;
   std::optional<Urgency> urgency_;
   Duration more_leisure_{};  // that its reports take
-  uint64_t sent_ = 0;  // messages
+  uint64_t sent_ = 0;        // messages
   uint64_t received_ = 0;
   uint64_t next_by_tcp_ = 0;
   Lifetime lifetime_;

@@ -76,11 +76,11 @@ struct Report {
   uint32_t in_order = 0;    // the stream is whole up to here
   uint32_t known_from = 0;  // of the packets from here to `end`, all have come but those in `holes`
   uint32_t end = 0;
-  uint32_t held_us = 0;       // since the last of them came
-  uint32_t overtaken_us = 0;  // the longest that a packet has lately come after a later one
-  uint32_t train_bytes = 0;   // in all, of the packets that followed another of their train,
-  uint32_t train_us = 0;      // and the time from those others to them
-  uint32_t beside_bytes = 0;  // in all, that other senders' lanes have brought the same output
+  uint32_t held_us = 0;         // since the last of them came
+  uint32_t overtaken_us = 0;    // the longest that a packet has lately come after a later one
+  uint32_t train_bytes = 0;     // in all, of the packets that followed another of their train,
+  uint32_t train_us = 0;        // and the time from those others to them
+  uint32_t beside_bytes = 0;    // in all, that other senders' lanes have brought the same output
   uint8_t more_leisure_ms = 0;  // that the next reports may take, beyond kLeisure
   std::vector<Hole> holes;
   FRAMEALIGN_FIELDS(kind, stream, in_order, known_from, end, held_us, overtaken_us, train_bytes, train_us, beside_bytes,

@@ -92,7 +92,8 @@ bool Sender::is_clean(MachineTime now) const { return now > last_loss_at_ + kLos
 MachineTime Sender::next_probe(MachineTime now) const {
   if (at_leisure_) return last_sent_ + kProbeAtLeisure + peers_more_leisure();
   const MachineTime usual = last_sent_ + std::min(probe_delay() * (1 << std::min(probes_in_a_row_, 8)), kLatestProbe);
-  if (probes_in_a_row_ == 0 || !unanswered_since_ || path_.least_round_trip() < kFarPath || !is_clean(now)) return usual;
+  if (probes_in_a_row_ == 0 || !unanswered_since_ || path_.least_round_trip() < kFarPath || !is_clean(now))
+    return usual;
   return std::max(usual, std::min(last_sent_, *unanswered_since_) + path_.round_trip());
 }
 

@@ -36,7 +36,7 @@ class Store : public LiveStore, private Ring::Observer {
   Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner = {});
 
   uint64_t add_writer(Writer& writer);
-  Duration intake_interval() const;  // how often it reads an agent whose frames nobody waits for
+  Duration intake_interval() const;   // how often it reads an agent whose frames nobody waits for
   Duration receipt_interval() const;  // how often it answers an agent, unless somebody is in a hurry
   void remove_writer(uint64_t id) { writers_.erase(id); }
   void note_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot);

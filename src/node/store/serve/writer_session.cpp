@@ -307,8 +307,8 @@ void WriterSession::on_tick(MachineTime now) {
   if (!expected_.empty()) on_commit();
   for (Slot& slot : slots_) tell_who_has_the_name(slot, now);
   const bool has_news =
-      receipt_.received > confirmed_ || !receipt_.saved.empty() || !receipt_.unsaved.empty() || !receipt_.forgotten.empty() ||
-      receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
+      receipt_.received > confirmed_ || !receipt_.saved.empty() || !receipt_.unsaved.empty() ||
+      !receipt_.forgotten.empty() || receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
       (from_agent_ && (store_.gate().saves_until() || receipt_.saves_after != store_.gate().saves_after()));
   const Duration usual_wait = std::max(store_.intake_interval(), answer_interval());
   if (has_news && now - last_receipt_ > usual_wait + kCommitAllowance) send_receipt();

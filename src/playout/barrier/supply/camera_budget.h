@@ -33,11 +33,11 @@ class CameraBudget {
   };
 
   struct Links {
-    size_t arrived = 0;   // bytes since the last review
-    size_t backlog = 0;   // bytes that wait at the stores
-    Duration behind{};    // the longest that a kept camera's frames wait there
+    size_t arrived = 0;           // bytes since the last review
+    size_t backlog = 0;           // bytes that wait at the stores
+    Duration behind{};            // the longest that a kept camera's frames wait there
     bool path_is_behind = false;  // that is kFull or more, and not just for a store's CPU
-    Duration to_spare{};  // the longest that all of them could wait
+    Duration to_spare{};          // the longest that all of them could wait
     Duration round_trip{};
     double train_rate = 0;  // the best at which any has lately brought a burst
     size_t up = 0;
