@@ -261,6 +261,32 @@ TEST_P(Lanes, AFarCleanPathCostsAFrameOneProbeAndStillMendsItsFirstLoss) {
   expect_all_arrived();
 }
 
+TEST_P(Lanes, FromFarAwayACrowdedNodeSendsOnlyItsAnswersButReportsALossAtOnce) {
+  set_path(70ms, 1000, 30ms);
+  connect();
+  server.answer_interval = 40ms;
+  sessions.check();
+  const auto send_frames = [&](int count) {
+    for (int frame = 0; frame < count; ++frame, world.run_for(20ms)) {
+      link->set_urgency({{dialer.now(), dialer.now() + 200ms}});
+      client.send(*link, 500);
+      if (frame % 2 == 0) server.send(*accepted, 0);
+    }
+  };
+  send_frames(50);
+  const uint64_t before = b.sent.bytes;
+  send_frames(100);
+  EXPECT_LT((b.sent.bytes - before) / 50, 270) << "an answer and one report";
+  link->set_urgency({{dialer.now(), dialer.now() + 200ms}});
+  a.up.congestion.loss = 1;
+  client.send(*link, 500);
+  world.run_for(1ms);
+  a.up.congestion.loss = 0;
+  world.run_for(400ms);
+  expect_all_arrived();
+  EXPECT_NEAR(to_ms(server.worst), 110, 3) << "a probe's delay, a round trip, and the way there";
+}
+
 TEST_P(Lanes, TcpCarriesAllWherePacketsAreBlocked) {
   a.up.largest_packet = a.down.largest_packet = 0;
   connect();

@@ -124,6 +124,7 @@ void LaneLink::work() {
 
 void LaneLink::expect_answers_every(Duration interval) {
   more_leisure_ = std::clamp(interval + interval / 4 - lane::kLeisure, 0ns, lane::kMostMoreLeisure);
+  if (lane_) lane_->sender.expect_pauses_of(more_leisure_ > 0ns ? lane::kLeisure + more_leisure_ : 0ns);
 }
 
 // While answers are rare, it sends a report alone only where the peer would otherwise hear nothing for too long.

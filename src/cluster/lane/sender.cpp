@@ -85,24 +85,28 @@ Duration Sender::probe_delay() const {
   return std::clamp((time_to_spare_ - 2 * path_.round_trip()) / 16, kSoonestProbe, latest);
 }
 
+bool Sender::is_far() const { return path_.least_round_trip() >= kFarPath; }
+
 bool Sender::is_clean(MachineTime now) const { return now > last_loss_at_ + kLossMemory; }
 
 // On a far path, many probes fit in a round trip, and each brings a report. While it loses nothing, one is enough
-// until an answer is overdue.
+// until an answer is overdue, and none if another train is about to follow.
 MachineTime Sender::next_probe(MachineTime now) const {
-  if (at_leisure_) return last_sent_ + kProbeAtLeisure + peers_more_leisure();
+  if (at_leisure_ && !is_far()) return last_sent_ + kProbeAtLeisure + peers_more_leisure();
   const MachineTime usual = last_sent_ + std::min(probe_delay() * (1 << std::min(probes_in_a_row_, 8)), kLatestProbe);
-  if (probes_in_a_row_ == 0 || !unanswered_since_ || path_.least_round_trip() < kFarPath || !is_clean(now))
-    return usual;
-  return std::max(usual, std::min(last_sent_, *unanswered_since_) + path_.round_trip());
+  if (!unanswered_since_ || !is_far() || !is_clean(now)) return usual;
+  if (probes_in_a_row_ == 0) return std::max(usual, last_sent_ + usual_pause_);
+  const Duration to_answer = path_.round_trip() + (at_leisure_ ? kLeisure + peers_more_leisure() : 0ns);
+  return std::max(usual, std::min(last_sent_, *unanswered_since_) + to_answer);
 }
 
 // A late report costs nothing on a near, clean path, with time to spare and most of the window free. An output's
-// requests have no deadlines, but frames wait for them.
+// requests have no deadlines, but frames wait for them. From far away it slows the window's growth, so only a crowded
+// peer is spared its reports.
 bool Sender::is_at_leisure(MachineTime now) const {
-  const bool is_near = path_.least_round_trip() < kFarPath;
   const bool has_time = time_to_spare_ > kSpareForLeisure && !hurried_ && !share_.is_an_outputs();
-  return is_near && is_clean(now) && has_time && !limit_ && 4 * (flight_.bytes() + unsent_bytes()) < window_;
+  return (!is_far() || report_.more_leisure_ms > 0) && is_clean(now) && has_time && !limit_ &&
+         4 * (flight_.bytes() + unsent_bytes()) < window_;
 }
 
 MachineTime Sender::next_ride(MachineTime now) const {
@@ -196,7 +200,11 @@ MachineTime Sender::send(MachineTime now) {
   if (in_train_) return wake;
   // Once only probes are unanswered, another would keep a far lane busy for good.
   if (!owes_bytes()) return wake;
-  if (now >= next_probe(now)) send_probe(now);
+  if (now >= next_probe(now)) {
+    // A hole is reported at once, so a far path's early probe need not ask for anything.
+    at_leisure_ = at_leisure_ && is_far() && probes_in_a_row_ == 0;
+    launch_probe(now, PacketHead::kBytes);
+  }
   return std::min(wake, next_probe(now));
 }
 
@@ -276,9 +284,13 @@ void Sender::send_piece(MachineTime now) {
 }
 
 void Sender::send_probe(MachineTime now, size_t size) {
+  at_leisure_ = false;
+  launch_probe(now, size);
+}
+
+void Sender::launch_probe(MachineTime now, size_t size) {
   if (flight_.packets() >= kMostFlying && stream_.end() == 0) give_up_stream();  // of a lane that stays blocked
   ++probes_in_a_row_;
-  at_leisure_ = false;
   ++head_.train;
   views_.resize(1);
   launch(PacketKind::probe, PieceHead{}, {{now, path_.pace()}, static_cast<uint32_t>(size)});

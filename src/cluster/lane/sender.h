@@ -27,7 +27,8 @@ class Sender {
   void limit_rate(std::optional<double> bytes_per_second) { limit_ = bytes_per_second; }
   // If this end dies, another sends what has not arrived whole, and needs time for that.
   void leave_time_to_stand_in() { has_stand_in_ = true; }
-  void hurry() { hurried_ = true; }  // even messages without a deadline
+  void expect_pauses_of(Duration pause) { usual_pause_ = pause; }  // between its messages, at most
+  void hurry() { hurried_ = true; }                                // even messages without a deadline
 
   size_t unsent_bytes() const { return static_cast<size_t>(stream_.end() - next_offset_); }
   bool owes_bytes() const { return stream_.confirmed() < stream_.end(); }
@@ -65,6 +66,8 @@ class Sender {
   double pressure(MachineTime now) const;
   Duration probe_delay() const;
   MachineTime next_probe(MachineTime now) const;
+  void launch_probe(MachineTime now, size_t size);
+  bool is_far() const;
   bool is_clean(MachineTime now) const;  // it has lost nothing lately
   bool is_at_leisure(MachineTime now) const;
 
@@ -84,7 +87,8 @@ class Sender {
   bool in_train_ = false;
   MachineTime last_sent_;
   Duration last_pause_ = Duration::max();  // before that
-  bool at_leisure_ = false;                // as of its last train
+  Duration usual_pause_{};
+  bool at_leisure_ = false;  // as of its last train
   int losses_in_a_row_ = 0;
   int probes_in_a_row_ = 0;
   Duration time_to_spare_ = Duration::max();  // the least that a message has lately had
