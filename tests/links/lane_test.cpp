@@ -241,26 +241,6 @@ TEST_P(Lanes, ReportsWaitForRareAnswersTooAndThatIsNoSilence) {
   expect_all_arrived();
 }
 
-TEST_P(Lanes, AFarCleanPathCostsAFrameOneProbeAndStillMendsItsFirstLoss) {
-  set_path(140ms, 1000, 30ms);
-  connect();
-  const auto send_frames = [&](int count) {
-    for (int frame = 0; frame < count; ++frame, world.run_for(20ms)) {
-      link->set_urgency({{dialer.now(), dialer.now() + 200ms}});
-      client.send(*link, 500);
-    }
-  };
-  send_frames(50);
-  const uint64_t before = b.sent.bytes;
-  send_frames(100);
-  EXPECT_LT((b.sent.bytes - before) / 100, 250) << "two reports";
-  a.up.congestion.loss = 1;
-  send_frames(1);
-  a.up.congestion.loss = 0;
-  world.run_for(400ms);
-  expect_all_arrived();
-}
-
 TEST_P(Lanes, FromFarAwayACrowdedNodeSendsOnlyItsAnswersButReportsALossAtOnce) {
   set_path(70ms, 1000, 30ms);
   connect();

@@ -89,12 +89,13 @@ bool Sender::is_far() const { return path_.least_round_trip() >= kFarPath; }
 
 bool Sender::is_clean(MachineTime now) const { return now > last_loss_at_ + kLossMemory; }
 
-// On a far path, many probes fit in a round trip, and each brings a report. While it loses nothing, one is enough
-// until an answer is overdue, and none if another train is about to follow.
+// On a far path, many probes fit in a round trip, and each brings a report, which a crowded node cannot afford. While
+// the path loses nothing, one is enough until an answer is overdue, and none if another train is about to follow.
 MachineTime Sender::next_probe(MachineTime now) const {
   if (at_leisure_ && !is_far()) return last_sent_ + kProbeAtLeisure + peers_more_leisure();
   const MachineTime usual = last_sent_ + std::min(probe_delay() * (1 << std::min(probes_in_a_row_, 8)), kLatestProbe);
-  if (!unanswered_since_ || !is_far() || !is_clean(now)) return usual;
+  const bool is_crowded = report_.more_leisure_ms > 0 || usual_pause_ > 0ns;  // the peer, or this end
+  if (!unanswered_since_ || !is_crowded || !is_far() || !is_clean(now)) return usual;
   if (probes_in_a_row_ == 0) return std::max(usual, last_sent_ + usual_pause_);
   const Duration to_answer = path_.round_trip() + (at_leisure_ ? kLeisure + peers_more_leisure() : 0ns);
   return std::max(usual, std::min(last_sent_, *unanswered_since_) + to_answer);
