@@ -59,7 +59,7 @@ TEST_F(BusyHolder, ARecorderReadsFromTheOtherWhileItPutsFetchesOff) {
   hosts[source].felt = Strain{.backlog = 30ms, .idle = hosts[source].strain().idle};
   rig.world.run_for(1s);
   ASSERT_GE(rig.seats[source].node->report().store.relief, Relief::history);
-  EXPECT_LT(seconds_to_fetch_eight_seconds(), 0.5);
+  EXPECT_LT(seconds_to_fetch_eight_seconds(), 0.1);
 }
 
 TEST_F(BusyHolder, TheLiveOutputDoesNotBlameTheRecorderForIt) {
