@@ -6,7 +6,7 @@ from .cue import NEVER
 from .excuses import LAPSE_DOUBT, Excuses
 from .ledger import WINDOW, Frame, Ledger, View
 from .paths import SHORTAGE_NOTICED
-from .plan import SHORT_DELAY, nanoseconds
+from .plan import ARBITER, SHORT_DELAY, nanoseconds
 from .record import Audit, Filed
 from .store_reader import COPIES, lists
 from .verdict import Verdict
@@ -70,6 +70,8 @@ def check_two_disks(ledger: Ledger, excuses: Excuses, verdict: Verdict) -> None:
             if ledger.plan.nodes_in_a_rack:
                 racks = set(map(ledger.plan.rack_of, holders))
                 verdict.expect("two racks", len(racks) >= COPIES, frame, "is held by", holders)
+            if ledger.plan.buildings_round_trip:
+                verdict.expect("arbiter", ARBITER not in holders, frame, "is held by the arbiter")
             if read := [audit.read[digest] for audit in audits if digest in audit.read]:
                 verdict.expect("two disks", read.count(digest) >= COPIES and set(read) <= {0, digest},
                                frame, "was read back as", read)
@@ -98,7 +100,7 @@ def check_exactly_once(view: View, excuses: Excuses, verdict: Verdict) -> None:
         verdict.expect("exactly once", False, name, "got twice", frame)
     for _gop, inside in view.subscribed_gops:
         for frame in inside:
-            released, gaps = frame in view.released, view.gaps_naming(frame)
+            released, gaps = (frame in view.released) + (frame in view.late_references), view.gaps_naming(frame)
             if frame.saved_at != NEVER or released:
                 verdict.expect("exactly once", released + len(gaps) == 1, name, frame, "released:", released, gaps)
             elif frame.taken and excuses.overflowed(frame):
@@ -141,13 +143,13 @@ def owed(view: View) -> list[Frame]:
         for frame in gop:
             if frame in inside and not frame.sent.doubted:
                 frames.append(frame)
-            if frame not in view.released:
+            if not view.was_given(frame):
                 break
     return frames
 
 
 def acknowledged_in_time(frame: Frame, due: int) -> bool:
-    return frame.saved_at <= due - frame.camera.b_frames * frame.camera.period - AT_A_NODE_BY
+    return not frame.saved_apart and frame.saved_at <= due - frame.camera.b_frames * frame.camera.period - AT_A_NODE_BY
 
 
 def owed_live(frame: Frame, view: View, excuses: Excuses) -> str | None:
@@ -263,7 +265,7 @@ def is_false(reason: str, frame: Frame, gop: list[Frame], view: View, excuses: E
     if reason == "superseded":
         return not excuses.has_two_sources(frame.camera.name)
     if reason == "awaiting_keyframe":
-        return all(earlier in view.released for earlier in gop[:gop.index(frame)])
+        return all(map(view.was_given, gop[:gop.index(frame)]))
     if reason == "unsynced":
         return frame.aligned and not excuses.unsettled(capture, due)
     return reason == "agent_overflow" and frame.saved_at != NEVER

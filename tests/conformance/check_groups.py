@@ -22,7 +22,7 @@ WAIT_FOR_A_DOUBT = 3 * SECOND
 def check_contents(ledger: Ledger, view: View, verdict: Verdict) -> None:
     name = view.output.name
     for group in view.groups:
-        for released in (*group.frames, *group.fed, *group.unaligned):
+        for released in (*group.frames, *group.fed, *group.unaligned, *group.late_references):
             frame = ledger.frames.get(released.hash)
             taken = frame and (frame.taken or (frame.off_air if view.output.complete else None))
             sent_as = frame and taken and (frame.camera.name, taken.run, taken.seq)

@@ -1,8 +1,10 @@
-"""What an output's options promise: an automatic delay, decode order, an instant picture, and unaligned frames."""
-from .check_frames import owed_live
+"""What an output's options promise: an automatic delay, decode order, an instant picture, unaligned frames,
+and late references."""
+from .check_frames import owed, owed_live
+from .check_groups import MOST_AGE
 from .cue import NEVER
 from .excuses import Excuses
-from .ledger import Frame, Ledger, View, of_kind
+from .ledger import WINDOW, Frame, Ledger, View, of_kind
 from .record import LookedUp
 from .verdict import Verdict
 from .wire import MS, SECOND
@@ -12,6 +14,8 @@ SAMPLES_APART = (1, 4, 20)
 HAND_OVER_JITTER = 8 * MS
 MOST_SPARE_DELAY = 250 * MS  # No page gives this. A failure needs 100 ms of it.
 ANSWER_WITHIN = 3 * SECOND
+LATEST_REFERENCE = 200 * MS
+REFERENCE_TRAVELS = 60 * MS
 
 
 def check_auto_delay(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict) -> None:
@@ -44,8 +48,27 @@ def check_decode_order(ledger: Ledger, view: View, verdict: Verdict) -> None:
             verdict.expect("decode order", follows, name, "was fed", frame, "after", last)
             latest[frame.camera.name] = frame
             fed.add(frame)
-        for frame in ledger.frames_of(group.frames):
+        for frame in ledger.frames_of([*group.frames, *group.late_references]):
             verdict.expect("decode order", frame in fed, name, "got", frame, "before its decoder did")
+
+
+def check_late_references(view: View, excuses: Excuses, verdict: Verdict) -> None:
+    """A frame that just misses its group is given if the output asks for that, and no other is."""
+    output = view.output
+    limit = min(LATEST_REFERENCE, (MOST_AGE - output.delay) // 2)
+    for frame, group in view.late_references.items():
+        due = view.due(frame)
+        is_fit = output.late_references and frame.camera.gop > 1 and frame.sent.at <= due + limit + WINDOW
+        is_fresh = group.at - frame.sent.capture <= MOST_AGE or excuses.held_up(view, due, group.at)
+        verdict.expect("late references", is_fit and is_fresh and group.instant > frame.instant - frame.doubt,
+                       output.name, "got", frame, "at", group.at)
+    for frame in owed(view) if output.late_references else ():
+        due = view.due(frame)
+        latest = due - frame.camera.b_frames * frame.camera.period + limit
+        if (frame.taken and frame.camera.gop > 1 and due < frame.ready_at <= latest - REFERENCE_TRAVELS
+                and not excuses.any_trouble(view, frame, latest)):
+            verdict.expect("late references", view.was_given(frame), output.name, "did not get", frame,
+                           *view.gaps_naming(frame))
 
 
 def check_instant_picture(view: View, excuses: Excuses, verdict: Verdict) -> None:

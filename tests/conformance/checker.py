@@ -5,7 +5,8 @@ from .check_frames import (check_acknowledged, check_decodable, check_exactly_on
                            check_two_disks, check_whole_cameras_go)
 from .check_groups import (check_age, check_contents, check_grouping, check_moves, check_order, check_recorder_pace,
                            check_subscriptions, one_group_for_each_frame)
-from .check_options import check_auto_delay, check_decode_order, check_instant_picture, check_lookups, check_unaligned
+from .check_options import (check_auto_delay, check_decode_order, check_instant_picture, check_late_references,
+                            check_lookups, check_unaligned)
 from .check_standby import check_standby
 from .excuses import Excuses
 from .ledger import Ledger, View
@@ -22,6 +23,7 @@ def judge_output(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict)
     check_exactly_once(view, excuses, verdict)
     check_reasons(view, excuses, verdict)
     check_standby(ledger, view, excuses, verdict)
+    check_late_references(view, excuses, verdict)
     if output.least_delay_s:
         check_least_delay(view, verdict)
     if output.decode_order:

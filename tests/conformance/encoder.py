@@ -57,6 +57,8 @@ class Source:
         ticks = self._random.randrange(5 * TICKS_PER_SECOND, 25 * TICKS_PER_SECOND)
         self._origin = ticks if camera.wrap_bits == 64 else -ticks
         declaration = pack("B", GENLOCKED if camera.genlocked else FREE_RUNNING) if camera.declared else b""
+        if camera.states_clock:
+            declaration = declaration.ljust(1, b"\0") + pack("?QQ??", False, 0, 0, False, True)
         self._send(Type.OPEN_CAMERA, pack_str(camera.name) + pack(
             "IIIIBqq", *camera.rate, FORMAT, TICKS_PER_SECOND, camera.wrap_bits, 0, NO_DECLARED_DELAY) + declaration)
 

@@ -4,7 +4,7 @@ import itertools
 from collections import defaultdict
 
 from .cue import NEVER
-from .ledger import SPOOLED_WITHIN, Frame, Ledger, View, of_kind
+from .ledger import FORGETFUL, SPOOLED_WITHIN, Frame, Ledger, View, of_kind
 from .paths import CUTS, Paths, is_brief_outage
 from .plan import GATEWAYS, LOCAL_GATEWAY, NETWORKS, RECORD, RELAYS, Machine, Output
 from .record import Fault, Moved
@@ -26,10 +26,9 @@ LEAD = 250 * MS
 SHELF_LIFE = 90 * MS
 RELAY_CHANGE = 150 * MS
 RELAY_CHANGE_ROUND_TRIPS = 6
-FORGETFUL = ("kill", "restart", "power_loss", "destroy")
 HARMLESS = ("bad_input", "copy_disk", "join", "crashed", "wipe", "promote", "revoke", "renew_each", "finish", "upgrade",
             "old_recording", "narrow", "cap", "shallow", "renew_racks", "roll", "churn", "on_air", "peek", "pack_up",
-            "await_refill")
+            "await_refill", "await_ready")
 OF_THE_CLUSTER = ("blackout", "usurp")
 STAYS_READY = ("pause", "cut", "deafen", "mute", "isolate", "throttle")
 Span = tuple[int, int]

@@ -6,7 +6,7 @@ import subprocess
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import replace
 
-from .plan import GATEWAYS, RECORD, SEATS, TCP_GATEWAYS, Event, nanoseconds
+from .plan import GATEWAYS, LINE, RECORD, SEATS, TCP_GATEWAYS, Event, nanoseconds
 from .record import Fault, Trial
 from .stage import LATER_PROGRAM, STUDIO, Process, Stage
 from .wire import SECOND, now
@@ -83,12 +83,27 @@ class Faults:
             yield from self._await_ready([node])
 
     def lose_rack(self, target: str, event: Event) -> Steps:
-        nodes = self._nodes_in(target)
+        """The target is a rack, or a node in it."""
+        plan = self._stage.plan
+        nodes = self._nodes_in(plan.rack_of(target) if target in plan.nodes() else target)
         yield from self._switch_off(nodes)
         yield from self._last(event)
         for node in nodes:
             yield from self._come_back(node, replace(event, for_s=0))
             self._network.heal(node)
+
+    def cut_line(self, _target: str, event: Event) -> Steps:
+        """The far building runs on by itself."""
+        start = now()
+        self._network.cut_line(LINE)
+        yield from self._last(event)
+        self._network.heal(LINE)
+        for machine in self._stage.plan.machines:
+            if machine.in_far_building:
+                self._stage.rows.write(Fault("cut", machine.name, start, now()))
+
+    def await_ready(self, _target: str, _event: Event) -> Steps:
+        return self._await_ready(self._stage.plan.nodes())
 
     def renew_racks(self, _target: str, event: Event) -> Steps:
         """Each rack in turn loses its disks, as soon as the one before says that it is ready."""

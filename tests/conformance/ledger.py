@@ -21,6 +21,8 @@ LONG_GAP = 10_000
 LATER_RUNS = 0
 SPOOLED_WITHIN = 1000 * MS
 DELAY_SAMPLE = 250 * MS
+LINKS_RETURN_WITHIN = 2 * SECOND
+FORGETFUL = ("kill", "restart", "power_loss", "destroy")
 
 
 @dataclass(eq=False, slots=True)
@@ -33,6 +35,7 @@ class Frame:
     saved_at: int = NEVER
     ready_at: int = NEVER  # When the last frame of its bundle left the encoder.
     spooled: bool = False  # Its agent died, and left it on disk. Its encoder never hears that it is saved.
+    saved_apart: bool = False  # In a building that no output could reach just then.
     aligned: bool = False  # Some output got it in a group.
     instant: int = 0
     doubt: int = WORST_GUESS
@@ -119,10 +122,17 @@ class Ledger:
             for frame in by_position.values():
                 if frame.saved_at == NEVER and stop.start - SECOND <= frame.sent.at <= stop.end:
                     frame.saved_at = stop.end
-        for death in [fault for fault in self.faults if fault.kind == "kill" and fault.target == machine.name]:
+        for cut in [fault for fault in self.faults if fault.kind == "cut_line" and machine.in_far_building]:
             for frame in by_position.values():
-                if frame.saved_at == NEVER and frame.ready_at < death.start - SPOOLED_WITHIN:
-                    frame.spooled, frame.saved_at = True, max([death.end, *self.ack_times[machine.name][-1:]])
+                frame.saved_apart |= cut.start <= frame.saved_at <= cut.end + LINKS_RETURN_WITHIN
+        deaths = sorted((fault for fault in self.faults if fault.kind in FORGETFUL and fault.target == machine.name),
+                        key=lambda fault: fault.end)
+        for frame in by_position.values():
+            # Only the agent that took a frame can have spooled it.
+            death = next((fault for fault in deaths if frame.sent.at <= fault.end), None)
+            if (frame.saved_at == NEVER and death and death.kind == "kill"
+                    and frame.ready_at < death.start - SPOOLED_WITHIN):
+                frame.spooled, frame.saved_at = True, max([death.end, *self.ack_times[machine.name][-1:]])
 
 
 class View:
@@ -133,6 +143,7 @@ class View:
         self.rows = ledger.rows.get(output.name, [])
         self.groups = self._without_reprints(of_kind(Group, self.rows), ledger.faults)
         self.released: dict[Frame, Group] = {}
+        self.late_references: dict[Frame, Group] = {}
         self.repeats: list[Frame] = []
         self._gaps_by_frame: dict[tuple[str, int, int], list[Gap]] = defaultdict(list)
         self._long_gaps: dict[tuple[str, int], list[Gap]] = defaultdict(list)
@@ -140,7 +151,7 @@ class View:
         self._last_runs: dict[str, int] = defaultdict(int)
         self._runs: set[tuple[str, int]] = set()
         for group in self.groups:
-            told: list[Gap | Released] = [*group.gaps, *group.frames]
+            told: list[Gap | Released] = [*group.gaps, *group.frames, *group.late_references]
             for item in told:
                 self._last_runs[item.camera] = max(self._last_runs[item.camera], item.run)
                 self._runs.add((item.camera, item.run))
@@ -152,6 +163,13 @@ class View:
                     self.repeats.append(ledger.frames[released.hash])
                 elif frame:
                     self.released[frame] = group
+            for frame in ledger.frames_of(group.late_references):
+                self.repeats += [frame] * (frame in self.late_references)
+                self.late_references[frame] = group
+
+    def was_given(self, frame: Frame) -> bool:
+        """Later frames of its GOP can be decoded."""
+        return frame in self.released or frame in self.late_references
 
     def _without_reprints(self, groups: list[Group], faults: list[Fault]) -> list[Group]:
         """A `watch` that is killed outright may print its last group again. The first printing is the one it kept."""

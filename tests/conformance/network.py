@@ -54,6 +54,9 @@ class Network:
     def cut_network(self, network: str, senders: list[str]) -> None:
         pass
 
+    def cut_line(self, router: str) -> None:
+        pass
+
     def node_address(self, host: str, place: int = 0) -> str:
         return f"127.0.0.1:{claim_port()}"
 
@@ -89,11 +92,14 @@ class Namespaces(Network):
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._rules: dict[str, list[str]] = {}
         self._mtus: dict[str, int] = {}
+        self._routers: dict[str, str] = {}  # Of the hosts that are behind one.
+        self._paths: dict[str, tuple[int, float, bool, int]] = {}
         shell(FORWARD)
 
     def add_host(self, host: str, round_trip: int = 0, loss: float = 0, ordinary: bool = False,
                  jitter: int = 0) -> None:
         """An `ordinary` or lossy path has packets of the usual size."""
+        self._paths[host] = round_trip, loss, ordinary, jitter
         self._open_namespace(host, ORDINARY_MTU if ordinary or loss else LARGE_MTU)
         if round_trip or loss:
             self._start([*python_module("delay_line"), str(round_trip // 2), str(jitter), str(loss), f"to-{host}",
@@ -107,10 +113,11 @@ class Namespaces(Network):
 
     def add_host_behind(self, host: str, router: str) -> None:
         """Hosts behind one router are near each other, and share its path to the rest."""
+        self._routers[host] = router
         self._open_namespace(host, self._mtus[router])
         shell(f"{FORWARD}; {new_cable(f'to-{host}', 'branch')}", self.enter(router))
         self._plug_in(host, f"to-{host}", "branch", self._addresses[host], self.enter(router))
-        shell(f"ip route add {self._addresses[host]} dev to-{router}")
+        shell(f"ip route replace {self._addresses[host]} dev to-{router}")
 
     def _open_namespace(self, host: str, mtu: int) -> None:
         self._mtus[host] = mtu
@@ -143,6 +150,11 @@ class Namespaces(Network):
         self._block(network, [f"from {source if network == NETWORKS[0] else on_second_network(source)}"
                               for source in sources])
 
+    def cut_line(self, router: str) -> None:
+        """The hosts behind it still reach each other."""
+        self._block(router, [f"iif to-{router}", *(f"to {self._addresses[host]}"
+                                                   for host, its in self._routers.items() if its == router)])
+
     def throttle(self, host: str, on: bool) -> None:
         """Slows what the host sends."""
         shell(f"tc qdisc add dev cable root {TRICKLE}" if on else "tc qdisc delete dev cable root", self.enter(host))
@@ -160,18 +172,25 @@ class Namespaces(Network):
         if self._two_networks and host not in NETWORKS:
             rules = [*rules, *map(on_second_network, rules)]
         self._rules[host] = rules
-        shell(";".join(f"ip rule add {rule} blackhole" for rule in rules))
+        shell(";".join(f"ip rule add {rule} blackhole" for rule in rules), self._enter_router_of(host))
 
     def heal(self, host: str) -> None:
         if rules := self._rules.pop(host, []):
-            shell(";".join(f"ip rule delete {rule} blackhole" for rule in rules))
+            shell(";".join(f"ip rule delete {rule} blackhole" for rule in rules), self._enter_router_of(host))
+
+    def _enter_router_of(self, host: str) -> list[str]:
+        return self.enter(self._routers[host]) if host in self._routers else []
 
     def forget_connections(self, host: str) -> None:
         """Gives the host a new network stack, as a reboot does. No peer is told."""
-        shell(f"ip link delete dev to-{host}" + f"; ip link delete dev to2-{host}" * self._two_networks)
+        shell(f"ip link delete dev to-{host}" + f"; ip link delete dev to2-{host}" * self._two_networks,
+              self._enter_router_of(host))
         self._holders[host].kill()
         self._holders[host].wait()
-        self.add_host(host)
+        if host in self._routers:
+            self.add_host_behind(host, self._routers[host])
+        else:
+            self.add_host(host, *self._paths[host])
 
     @staticmethod
     def _start(command: list[str]) -> "subprocess.Popen[bytes]":

@@ -5,9 +5,9 @@ from dataclasses import replace
 
 from .faults import CONDUCTOR
 from .paths import BRIEF_OUTAGE_S
-from .plan import NETWORKS, RECORD, RELAYS, SEATS, SHORT_DELAY, Event, Machine, Output, Plan
-from .wire import MS
-from .workload import Workload
+from .plan import ARBITER, FAR_BUILDING, NETWORKS, RECORD, RELAYS, SEATS, SHORT_DELAY, Event, Machine, Output, Plan
+from .wire import MS, SECOND
+from .workload import LOW_DELAY, Workload
 
 # Default rings would reserve 12 GB for each part.
 SMALLEST_RING_GB = 0.3
@@ -24,6 +24,8 @@ SEGMENTS_IN_USE_GB = 0.14
 QUICK_BUFFERS = (5 * MS, 30 * MS)
 HEAVY_MBPS = (250, 100, 100)
 LINE_ROUND_TRIP = 40 * MS
+BUILDINGS_ROUND_TRIP = 9 * MS
+HICCUP_BUFFER = 300 * MS
 
 
 def show(name: str, seed: int, duration_s: float, events: list[Event], machines: int = 6, cameras_each: int = 8,
@@ -317,6 +319,49 @@ def networks(seed: int) -> Plan:
     return replace(plan, two_networks=True, aims=("recorders go on",))
 
 
+def plant(seed: int) -> Plan:
+    """A rack fails while a network is down, and returns before it. Then a network fails while a rack is down."""
+    first, second = NETWORKS
+    plan = show("plant", seed, 48, [
+        Event("lose_network", first, 3, 16), Event("lose_rack", CONDUCTOR, 6, 6),
+        Event("lose_rack", CONDUCTOR, 26, 10), Event("lose_network", second, 30, 12), Event("await_ready", "all", 46),
+    ], machines=4, cameras_each=4, mbps=30, switchers=0)
+    plan.machines[-1].round_trip = 0
+    return replace(plan, nodes_in_a_rack=2, two_networks=True, aims=("two racks", "recorders go on", "ready"))
+
+
+def buildings(seed: int) -> Plan:
+    """The far building loses power with its machine. Then the arbiter does, and then the line between them is cut."""
+    plan = show("buildings", seed, 58, [
+        Event("lose_rack", FAR_BUILDING, 4, 12), Event("power_loss", "m2", 4, 12), Event("power_loss", ARBITER, 28, 3),
+        Event("cut_line", FAR_BUILDING, 38, 10), Event("await_ready", "all", 56),
+    ], machines=4, cameras_each=4, mbps=20, switchers=0)
+    plan.machines[-1].round_trip = 0
+    plan.machines[2].in_far_building = True
+    plan.outputs.append(Workload.whole_replay(plan))
+    return replace(plan, nodes_in_a_rack=2, buildings_round_trip=BUILDINGS_ROUND_TRIP,
+                   aims=("two racks", "arbiter", "ready"))
+
+
+def hiccups(seed: int) -> Plan:
+    """Encoders stall, mostly for just too long, under outputs that take late references. Nodes fail as well."""
+    plan = show("hiccups", seed, 36, [Event("power_loss", CONDUCTOR, 12, 3), Event("pause", "b", 26, 2)],
+                machines=4, cameras_each=4, mbps=30, switchers=0)
+    draw = Workload(seed, plan.duration_s).random
+    cameras = [*plan.machines[2].cameras, plan.machines[1].cameras[-1]]
+    slack_s = (LOW_DELAY - HICCUP_BUFFER) / SECOND
+    for camera in cameras:
+        camera.buffer, camera.states_clock = HICCUP_BUFFER, True
+        camera.stalls_s = [(start := at_s + draw.random(), start + slack_s + draw.uniform(0, draw.choice([0.12, 0.4])))
+                           for at_s in range(2, 33, 2)]
+    cameras[0].gop = 60
+    names = [camera.name for camera in cameras]
+    decoder = Output("decoder", names, plain=True, delay=LOW_DELAY, decode_order=True, late_references=True)
+    plan.outputs += [decoder, replace(decoder, name="remote-decoder", remote=True),
+                     replace(decoder, name="strict-decoder", late_references=False)]
+    return replace(plan, aims=("late references", "decode order"))
+
+
 def quick(seed: int) -> Plan:
     """Switchers cut local cameras 100 ms after capture, while one node at a time fails."""
     plan = show("quick", seed, 36, [
@@ -431,6 +476,7 @@ def across(seed: int) -> Plan:
 
 LONG: list[Callable[[int], Plan]] = [
     clients, disks, full, handovers, nodes, outage, halves, majority, overlap, wipes, limits, links, gateways, spool,
-    renewal, impostor, lossy, narrow, tight, replays, expelled, racks, networks, site, standby, rolling, files, ending]
+    renewal, impostor, lossy, narrow, tight, replays, expelled, racks, networks, plant, buildings, site, standby,
+    rolling, files, hiccups, ending]
 ALONE = ("quick", "heavy", "churn", "load")  # Each needs the cores to itself.
 PARTS = {part.__name__: part for part in (*LONG, upgrade, quick, heavy, churn, load, short, across)}

@@ -10,7 +10,8 @@ GATEWAYS = (LOCAL_GATEWAY, *TCP_GATEWAYS)
 SEATS = ("a", "b", "c")
 NETWORKS = ("network1", "network2")
 RELAYS = ("relay1", "relay2")
-LINE = "line"  # Between the nodes and the distant site.
+LINE = "line"  # To the distant site, or to the far building.
+FAR_BUILDING, ARBITER = "rack-a", "c"
 RECORD = "record"
 SHORT_DELAY = 100 * MS
 KEYFRAME_WEIGHT = 6
@@ -33,6 +34,7 @@ class Camera:
     drift_ppb: int
     wrap_bits: int
     declared: bool = False  # Its encoder says whether it is genlocked.
+    states_clock: bool = False  # It says that its timeline runs on through a drop.
     spare: bool = False
     paired: bool = False  # It is one of two sources, of which one stands by.
     restarts_s: list[float] = field(default_factory=list)
@@ -73,6 +75,7 @@ class Machine:
     loss: float = 0  # The share of packets that its path loses, each way.
     jitter: int = 0  # Each way. The round trip includes it.
     standby: bool = False
+    in_far_building: bool = False
 
 
 @dataclass
@@ -89,6 +92,7 @@ class Output:
     decode_order: bool = False
     instant_picture: bool = False
     keep_unaligned: bool = False
+    late_references: bool = False
     looks_up: bool = False
     remote: bool = False  # It reaches the TCP gateways, and not the local one.
     nap: int = 0  # After each group.
@@ -129,9 +133,15 @@ class Plan:
     nodes_in_a_rack: int = 0  # Each seat has a rack with this many, if there are racks.
     two_networks: bool = False
     line_round_trip: int = 0  # To a distant site, if there is one.
+    buildings_round_trip: int = 0  # If the first two racks are buildings, and the third has only an arbiter.
     records: bool = False  # `record` writes every camera to files.
 
+    def seats(self) -> list[str]:
+        return [*SEATS, *(("a2", "b2") if self.buildings_round_trip else ())]
+
     def nodes(self) -> list[str]:
+        if self.buildings_round_trip:
+            return self.seats()
         return [*SEATS, *(f"{seat}{place + 1}" for seat in SEATS for place in range(1, self.nodes_in_a_rack))]
 
     def rack_of(self, node: str) -> str:

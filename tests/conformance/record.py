@@ -67,6 +67,7 @@ class Group(NamedTuple):
     blind: Sequence[str] = ()
     fed: Sequence[Released] = ()
     unaligned: Sequence[Released] = ()
+    late_references: Sequence[Released] = ()
 
 
 class Timed(NamedTuple):

@@ -9,16 +9,17 @@ from typing import IO
 
 from .library_client import watch_arguments
 from .network import DIES_WITH_PARENT, Namespaces, Network, on_second_network, python_module
-from .plan import LINE, LOCAL_GATEWAY, RECORD, RELAYS, SEATS, TCP_GATEWAYS, Machine, Output, Plan
+from .plan import ARBITER, FAR_BUILDING, LINE, LOCAL_GATEWAY, RECORD, RELAYS, SEATS, TCP_GATEWAYS, Machine, Output, Plan
 from .record import RUNNER, Asked, Peak, Writer
 from .take import TAKE
 from .tls import ROLES
-from .wire import now
+from .wire import MS, now
 
 STUDIO = "studio"
 EARLIER_PROGRAM = "earlier"  # A link in the run's folder, if the show begins on an earlier release.
 LATER_PROGRAM = "later"  # The same, if it is upgraded on air.
 DECLARED_ASYMMETRY_MS = 3
+BUILDINGS_ASYMMETRY_MS = 1
 PIPE_BYTES = 1 << 20
 Process = subprocess.Popen[bytes]
 
@@ -45,19 +46,7 @@ class Stage:
         self.gateways = {LOCAL_GATEWAY: str(folder / "gateway.sock")}
         for number, gateway in enumerate(TCP_GATEWAYS):
             self.gateways[gateway] = self.network.node_address(STUDIO, number)
-        narrowed = {event.target for event in plan.events if event.mbps}
-        for machine in plan.machines:
-            self.network.add_host(machine.name, machine.round_trip, machine.loss, machine.name in narrowed,
-                                  machine.jitter)
-        if plan.line_round_trip:
-            self.network.add_host(LINE, plan.line_round_trip, ordinary=True)
-            for relay in RELAYS:
-                self.network.add_host_behind(relay, LINE)
-        for output in plan.outputs:
-            if output.at_site:
-                self.network.add_host_behind(output.name, LINE)
-            elif output.own_host:
-                self.network.add_host(output.name, output.round_trip, output.loss, ordinary=True)
+        self._add_clients_hosts()
         for node in plan.nodes()[len(remote_nodes):]:
             self.add_node(node)
         if plan.namespaces:
@@ -67,6 +56,25 @@ class Stage:
         for output in plan.outputs:
             if output.least_delay_s:
                 self.issue_key(output.name, output.name, "output", "--least-delay-s", str(output.least_delay_s))
+
+    def _add_clients_hosts(self) -> None:
+        plan = self.plan
+        if round_trip := plan.line_round_trip or plan.buildings_round_trip:
+            self.network.add_host(LINE, round_trip, ordinary=True)
+        narrowed = {event.target for event in plan.events if event.mbps}
+        for machine in plan.machines:
+            if machine.in_far_building:
+                self.network.add_host_behind(machine.name, LINE)
+            else:
+                self.network.add_host(machine.name, machine.round_trip, machine.loss, machine.name in narrowed,
+                                      machine.jitter)
+        for relay in RELAYS if plan.line_round_trip else ():
+            self.network.add_host_behind(relay, LINE)
+        for output in plan.outputs:
+            if output.at_site:
+                self.network.add_host_behind(output.name, LINE)
+            elif output.own_host:
+                self.network.add_host(output.name, output.round_trip, output.loss, ordinary=True)
 
     def issue_key(self, holder: str, name: str, role: str, *limits: str) -> None:
         subprocess.run(self.key_command("issue", name, "--role", role, *limits), stdout=subprocess.DEVNULL, check=True)
@@ -87,7 +95,11 @@ class Stage:
         self._program = link if link and link.exists() else self._tested
 
     def add_node(self, node: str) -> None:
-        self.network.add_host(node, self.plan.node_round_trip)
+        plan = self.plan
+        if plan.buildings_round_trip and plan.rack_of(node) == FAR_BUILDING:
+            self.network.add_host_behind(node, LINE)
+        else:
+            self.network.add_host(node, 2 * plan.buildings_round_trip * (node == ARBITER) or plan.node_round_trip)
         self.addresses[node] = self.network.node_address(node)
 
     def ring(self, node: str) -> Path:
@@ -144,7 +156,10 @@ class Stage:
 
     def _product(self, name: str, subcommand: str, *arguments: str, settings: str = "") -> list[str]:
         """Every setting that is not written here keeps its default."""
-        for seat in SEATS:
+        if self.plan.buildings_round_trip:
+            settings += (f"[clock]\nbuildings_round_trip_ms = {self.plan.buildings_round_trip / MS}\n"
+                         f"buildings_asymmetry_ms = {BUILDINGS_ASYMMETRY_MS}\n")
+        for seat in self.plan.seats():
             settings += f'[[seats]]\nname = "{seat}"\naddress = "{self.addresses[seat]}"\n'
             if self.plan.two_networks:
                 settings += f'second_address = "{on_second_network(self.addresses[seat])}"\n'
@@ -171,6 +186,10 @@ class Stage:
         command += self.own_key(node)
         if self.plan.nodes_in_a_rack:
             command += ["--rack", self.plan.rack_of(node)]
+        if self.plan.two_networks and node not in SEATS:
+            command += ["--second-address", on_second_network(self.addresses[host])]
+        if self.plan.buildings_round_trip and node == ARBITER:
+            command += ["--arbiter"]
         if self.plan.ring_gb:
             command += ["--ring-gb", f"{self.plan.ring_gb:.1f}"]
         if not self.plan.namespaces:

@@ -6,7 +6,7 @@ from dataclasses import replace
 from .checker import check
 from .lateness import late_groups
 from .ledger import of_kind
-from .plan import DEFAULT_DELAY, SEATS, SHORT_DELAY, Camera, Event, Machine, Output, Plan
+from .plan import ARBITER, DEFAULT_DELAY, FAR_BUILDING, SEATS, SHORT_DELAY, Camera, Event, Machine, Output, Plan
 from .record import (Asked, Audit, Carried, Expelled, Fault, Filed, Gap, Group, LookedUp, Moved, Peak, Ready, Record,
                      Released, Repaired, Row, Saved, Sent, Taken, Timed, Trial)
 from .verdict import INCONCLUSIVE
@@ -237,6 +237,14 @@ class PlantedFaults(unittest.TestCase):
         self.withhold("recorder", LAST_OF_GOP, "source_ended")
         self.expect("spooled", "recorded")
 
+    def test_a_frame_that_died_with_one_agent_is_not_owed_by_the_next(self) -> None:
+        self.never_acknowledge(LAST_OF_GOP)
+        self.withhold("recorder", LAST_OF_GOP, "source_ended")
+        self.fault("kill", "m", 5, 5.1)
+        self.expect("spooled", "recorded")
+        self.fault("kill", "m", 2.3, 2.4)
+        self.expect()
+
     def test_a_revoked_node_that_still_gets_frames(self) -> None:
         self.rows["runner"].append(Expelled("a", START + SECOND, {"left": [(RUN, 0, 90)]}))
         self.expect()
@@ -463,6 +471,48 @@ class PlantedFaults(unittest.TestCase):
         self.put("live", self.group("live", LAST_OF_GOP)._replace(fed=[]))
         self.expect("decode order")
 
+    def miss_a_group(self, late_by: int, as_a_reference: bool = True) -> None:
+        """The last frame but one of a GOP is late for a delay of 500 ms."""
+        seq, delay = LAST_OF_GOP - 1, 500 * MS
+        self.plan.outputs[0].late_references, self.plan.outputs[0].delay = True, delay
+        self.rows["live"] = [row._replace(at=row.at - DEFAULT_DELAY + delay) if isinstance(row, Group) else row
+                             for row in self.rows["live"]]
+        self.edit_sent("left", seq, lambda sent: sent._replace(at=sent.capture + delay + late_by))
+        self.rows["m"] = [row._replace(at=row.at + SECOND) if row[:3] == ("left", RUN, seq) else row
+                          for row in self.rows["m"]]
+        self.withhold("live", seq, "late")
+        self.group("live", seq).late.append("left")
+        if not as_a_reference:
+            self.withhold("live", LAST_OF_GOP, "awaiting_keyframe")
+        self.feed_the_decoder()
+        if as_a_reference:
+            self.group("live", seq).gaps.pop()
+            late, last = released("left", seq), self.group("live", LAST_OF_GOP)
+            self.put("live", last._replace(fed=[late, *last.fed], late_references=[late]))
+
+    def test_a_late_reference_that_is_also_in_a_gap_or_was_not_asked_for(self) -> None:
+        self.miss_a_group(10 * MS)
+        self.expect()
+        self.plan.outputs[0].late_references = False
+        self.expect("late references")
+        self.group("live", LAST_OF_GOP).gaps.append(Gap("left", RUN, LAST_OF_GOP - 1, LAST_OF_GOP - 1, "late"))
+        self.expect("late references", "exactly once")
+
+    def test_a_late_reference_that_is_too_late(self) -> None:
+        self.miss_a_group(210 * MS)
+        self.expect("late references")
+
+    def test_a_frame_that_just_missed_its_group_and_is_not_given(self) -> None:
+        self.miss_a_group(140 * MS, as_a_reference=False)
+        self.expect("late references")
+        self.plan.outputs[0].late_references = False
+        self.expect()
+
+    def test_a_picture_that_does_not_go_on_after_a_late_reference(self) -> None:
+        self.miss_a_group(10 * MS)
+        self.withhold("live", LAST_OF_GOP, "awaiting_keyframe")
+        self.expect("timely", "true reasons")
+
     def test_no_instant_picture(self) -> None:
         for seq in range(GOP):
             self.withhold("live", seq, "awaiting_keyframe")
@@ -582,6 +632,26 @@ class PlantedFaults(unittest.TestCase):
         self.expect()
         self.rows["audit"][1] = of_kind(Audit, self.rows["audit"])[1]._replace(node="a2")
         self.expect("two racks")
+
+    def test_a_frame_on_the_arbiter(self) -> None:
+        self.plan.buildings_round_trip = 9 * MS
+        self.expect()
+        self.rows["audit"].append(of_kind(Audit, self.rows["audit"])[1]._replace(node=ARBITER))
+        self.expect("arbiter")
+
+    def test_a_lost_building_excuses_nothing_for_the_other(self) -> None:
+        self.withhold("live", LAST_OF_GOP)
+        self.fault("lose_rack", FAR_BUILDING, 0, 2)
+        self.fault("cut_line", FAR_BUILDING, 2, 6)
+        self.expect("timely")
+
+    def test_an_acknowledgement_in_a_building_that_is_cut_off_proves_nothing(self) -> None:
+        self.withhold("live", LAST_OF_GOP, "late")
+        self.fault("cut", "m", 1, 6)
+        self.fault("cut_line", FAR_BUILDING, 1, 6)
+        self.expect("timely", "true reasons")
+        self.plan.machines[0].in_far_building = True
+        self.expect()
 
     def test_a_rack_and_a_network_that_are_down_excuse_nothing(self) -> None:
         self.withhold("live", LAST_OF_GOP)

@@ -15,7 +15,7 @@ from .wire import (GAP_REASONS, MS, SECOND, Fields, Link, Moment, Purpose, Type,
 CONNECT_LIMIT = 750 * MS
 PATIENCE = 300 * SECOND
 READIES_AHEAD = 32
-USES = 3
+USES = 4
 
 
 class Sealed(NamedTuple):
@@ -36,7 +36,7 @@ def watch_body(output: Output, attempt: int, cursor: bytes, waited: int = 0) -> 
                    output.decode_order, output.instant_picture, output.keep_unaligned)
     knows_all_reasons = not output.looks_up  # That one client keeps the first form of this message.
     return (pack("I", attempt) + pack_names(output.cameras) + options + pack_str(cursor)
-            + pack("?", True) * knows_all_reasons)
+            + pack("?", True) * (knows_all_reasons + output.late_references))
 
 
 class WatchLink:
@@ -101,7 +101,7 @@ class WatchLink:
             run, first, last, reason = fields.numbers("QQQB")
             return Gap(camera, run, first, last, GAP_REASONS[reason])
 
-        (members, fed, unaligned), self._by_use = self._by_use, [[] for _ in range(USES)]
+        (members, fed, unaligned, references), self._by_use = self._by_use, [[] for _ in range(USES)]
         attempt, number, instant, due, era, waited, shelf_life, sent = fields.numbers("IQqqIqqq")
         if attempt != self._attempt:
             return None
@@ -115,6 +115,6 @@ class WatchLink:
             self._sealed_at = max(asked_at + waited, self._sealed_at + since_last * 999 // 1000)
         perishable = (members or fed) and not self._output.complete
         return Sealed(
-            Group(0, number, era, instant, members, gaps, late, added, dropped, blind, fed, unaligned),
+            Group(0, number, era, instant, members, gaps, late, added, dropped, blind, fed, unaligned, references),
             cursor, self._sealed_at + shelf_life if perishable else NEVER,
             Timed(self.gateway, era, due, sent, asked_at, came_after.at, heard_at, Moment.take().cpu - came_after.cpu))
