@@ -23,7 +23,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Elections](elections-off-the-frame-path.md) | A lease with no disk, and a conductor that decides nothing about any frame |
 | [Blank disks](a-blank-disk-does-not-vote.md) | They vote once a majority has admitted them, or while every seat is present |
 | [Lost disks](an-empty-disk-is-not-a-new-cluster.md) | A keepsake beside each node's key, a random id for each history, and agents that disown a reused era |
-| [Who may found a cluster](who-may-found-a-cluster.md) | Seats with no memory need a permit that stays where `init` ran, and is spent once |
+| [Who may found a cluster](who-may-found-a-cluster.md) | Seats with no memory may only until their keys hear that it has begun, and for a day at most |
 | [Handovers](eras-and-handovers.md) | Continue the time with an announced allowance, and branch when that grows too large |
 | [Order across eras](true-order-across-eras.md) | Change era by capture time, after a notice, and let clocks measure the skip |
 | [False `unsynced` gaps](bugs/false-unsynced.md) | Refuse an era that jumps back, and count each jump once |

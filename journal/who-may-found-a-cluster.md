@@ -14,22 +14,25 @@ Only a person, a clock or somebody else's memory can tell the two cases apart.
 | `init` writes a permit that is copied to the nodes, and the first start uses it up | A machine is rebuilt from the files that `init` wrote, so the permit comes back with it. |
 | The first start leaves a mark beside the settings | That is the disk of the keepsake. |
 | Agents remember | They do, but the case has none running. |
-| `init` dates the cluster in every node's key, and seats may found one for a day | Built first. It left the whole first day open, which for a one-day show is all of it. And the same steps worked at a rehearsal and hung a day later. |
-| Seats found a cluster at once, and the engineer's folder vouches for it later | A cluster that was wiped before anybody looked is vouched for by mistake, and the second conductor stays. |
-| **The permit never leaves the folder that `init` wrote, and no cluster begins without spending it** | Kept. |
+| `init` dates the cluster in every node's key, and seats may found one for a day | Built first. Alone, it left the whole first day open, which for a one-day show is all of it. |
+| The permit never leaves the folder that `init` wrote, and nodes elsewhere wait for `begin` | Built second, in ca5abfe63. It closed the case for every cluster with keys. But each first install on several machines needed one more command, and a script that only waits for `/readyz` hung. Every user would pay for a case that needs all seats to lose two folders each. |
+| **The date stays, and the permit is withdrawn from the keys once the cluster is seen running** | Kept. A first install needs nothing new. |
 
 ## How it works
 
-`keys/cluster.new` names its own inode and time of birth, so no copy or backup of it is valid. Nodes whose keys are beside it may found a cluster, and delete it as soon as they have a time. That is the quick start.
-For nodes elsewhere, `framealign begin` deletes it and then sends each seat an order. It is deleted first, so a crash between the two costs an `--afresh` and never a second founding. A script that rebuilds the machines and runs `begin` again is refused.
+A node's key has the day of `init`. Whoever sees the cluster running appends a line to the node keys in its own folder, and to that folder's record, from which later keys take it. Nodes do so, and so do `status`, `check`, `finish`, `drain`, `promote`, `dismiss` and `key issue` for a node.
+The manual runs `check` before a show, and a node is added with `key issue` or retired with `drain`. So the keys from which a machine is rebuilt have almost always heard.
 
-The last release's manual goes from starting the nodes to `check`, on the engineer's machine. So `check` gives the order too while the permit is valid, and those steps still work. `promote` does the same, for a first start with a seat missing.
-A promotion with no permit begins a history that follows a wipe, so `finish` then asks for `--show` or `--accept-losses`.
+The line is appended, and the file is not replaced, since root's `status` would otherwise take a key away from its owner. `key issue` looks first, and does not simply withdraw, since keys are issued before a first start too.
+We first thought of the secret's own time of writing as the date, but a restored key folder is young just when all the machines are being replaced. That serves only for keys of earlier releases, on the machine that ran `init`.
 
-## With no keys
+`framealign begin` is the order for a late first start. It replaced a flag of `node`, which was awkward under systemd and dangerous if it was left there. It refuses keys that have had a cluster, unless it is given `--afresh`.
+A promotion of such seats begins a history that follows a wipe, so `finish` then asks for `--show` or `--accept-losses`.
 
-There is no folder to hold a permit, and a node listens only on loopback. We weighed a keepsake in the user's home. Every script that makes a fresh cluster on the same ports would then be told of a wipe, and would wait for nodes of its last run.
-So there a cluster is its data folders, and that is [an assumption](../docs/assumptions.md#seats).
+## What is left
+
+A copy of the keys from before the news, on the first day, has the same bytes as a new cluster's. The default there is not the safe one, so it is [a known issue](../docs/known-issues.md) and not an assumption. So is a cluster with no keys.
+For that, we weighed a keepsake in the user's home. Every script that makes a fresh cluster on the same ports would then be told of a wipe, and would wait for nodes of its last run.
 
 ## What failed
 
@@ -37,8 +40,7 @@ The test on real processes found that `promote` refused such seats, as a majorit
 
 ## Cost
 
-A script that copies the keys, starts the nodes and only waits for `/readyz` now waits for ever. The nodes' logs and status say what to run. Seats with no keepsake that all lose their disks on air wait for an operator, where they used to go on. `check` warns of such a node.
-One duration and the date in the keys are gone, and so is `node --new-cluster`. There is one new command.
+A first start that comes over a day after `init` needs one command. Seats with no keepsake that all lose their disks on air wait for an operator, where they used to go on. `check` warns of such a node.
 
 ## Tests
 

@@ -5,6 +5,7 @@
 #include "io/harness.h"
 #include "platform/access/crypto.h"
 #include "platform/access/datagram_seal.h"
+#include "platform/access/founding_permit.h"
 #include "platform/access/key_folder.h"
 
 namespace framealign::testing {
@@ -66,6 +67,48 @@ TEST(KeyFolder, KeepsOneValidKeyForEachNameAndNeverReplacesACluster) {
   EXPECT_EQ(records[0].grant.id(), second.grant.id());
   EXPECT_FALSE(records[0].revoked);
   EXPECT_TRUE(records[1].revoked);
+}
+
+TEST(KeyFolder, ANodesKeyIsOfANewClusterOnlyForADayAfterInitWheneverItIsIssuedOrCopied) {
+  const TempFolder temp;
+  const auto now = std::chrono::system_clock::now();
+  const KeyFolder keys = must(KeyFolder::create(temp / "keys"));
+  const fs::path first = must(keys.issue({"first", Role::node}, temp / "first.key"));
+  EXPECT_TRUE(has_founding_permit(first, now + 23h));
+  EXPECT_FALSE(has_founding_permit(first, now + 25h));
+  EXPECT_FALSE(has_founding_permit(first, now - 25h));
+
+  must(grant_founding_permit(keys.path(), now - (7 * 24h)));
+  EXPECT_FALSE(has_founding_permit(must(keys.issue({"replacement", Role::node})), now));
+}
+
+TEST(KeyFolder, AnEarlierReleasesKeyIsDatedOnlyBesideItsSecret) {
+  const TempFolder temp;
+  const auto now = std::chrono::system_clock::now();
+  const KeyFolder keys = must(KeyFolder::create(temp / "keys"));
+  fs::remove(temp / "keys/records/cluster.made");
+  const fs::path beside = must(keys.issue({"beside", Role::node}));
+  EXPECT_TRUE(has_founding_permit(beside, now));
+  EXPECT_FALSE(has_founding_permit(beside, now + 25h));
+  EXPECT_FALSE(has_founding_permit(must(keys.issue({"elsewhere", Role::node}, temp / "elsewhere.key")), now));
+  must(withdraw_founding_permit(beside));
+  EXPECT_FALSE(has_founding_permit(beside, now));
+}
+
+TEST(KeyFolder, NoKeyThatIsCopiedOrIssuedOnceItsClusterHasBegunMayFoundAnother) {
+  const TempFolder temp;
+  const auto now = std::chrono::system_clock::now();
+  const KeyFolder keys = must(KeyFolder::create(temp / "keys"));
+  const fs::path master = must(keys.issue({"node", Role::node}));
+  const fs::path strangers =
+      must(must(KeyFolder::create(temp / "other")).issue({"x", Role::node}, temp / "keys/x.key"));
+  must(withdraw_founding_permit(must(keys.issue({"viewer", Role::viewer}))));
+  fs::copy_file(master, temp / "copy.key");
+  fs::copy_file(strangers, temp / "strangers.key");
+  EXPECT_TRUE(Key::load(temp / "copy.key"));
+  EXPECT_FALSE(has_founding_permit(temp / "copy.key", now));
+  EXPECT_FALSE(has_founding_permit(must(keys.issue({"later", Role::node}, temp / "later.key")), now));
+  EXPECT_TRUE(has_founding_permit(temp / "strangers.key", now));
 }
 
 TEST(KeyFolder, NodesKeyFilesCarryTheRevocationsThoughAnAppendWasTorn) {

@@ -108,7 +108,7 @@ TEST_P(BlankDisks, SeatsThatAreCutOffFromTheirHeirsElectNoSecondConductor) {
   for (size_t seat = 0; seat < seats.size(); ++seat) {
     for (size_t other = seats.size(); other < nodes.size(); ++other)
       nodes[seat].computer.cut_off_from(nodes[other].computer);
-    nodes[seat].may_found = false;  // the permit is spent
+    nodes[seat].may_found = false;  // the permit is withdrawn
     restart_wiped(nodes[seat]);
   }
   run_for(15s);

@@ -53,6 +53,7 @@ known_issue(recorder_grows_with_its_takes 3 tests/copier/copier_tests --gtest_al
 known_issue(replaced_recording_keeps_its_hold_after_two_deaths 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/replaced_recording_keeps_its_hold_after_two_deaths.toml)
 known_issue(recorders_pause_behind_congested_nodes 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/recorders_pause_behind_congested_nodes.toml)
 known_issue(replay_lacks_a_rough_camera 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=RoughFrames.DISABLED_*)
+known_issue(seats_forget_an_added_node 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=Keepsakes.DISABLED_*)
 known_issue(seat_dies_as_another_leaves 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=*/Retiring.DISABLED_*)
 known_issue(servers_need_a_nodes_key 20)
 known_issue(shrunken_uplink_breaks_a_kept_camera 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/shrunken_uplink_breaks_a_kept_camera.toml)

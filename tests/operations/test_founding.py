@@ -1,29 +1,35 @@
 """Seats that have lost their disks and keepsakes do not pass for a new cluster."""
+import re
 import shutil
 import unittest
 
 from cluster import PATIENCE, Cluster, throughout, wait_until
 
+DAY = 86400
+
 
 class Venue(Cluster):
-    """Each node has a copy of all that `init` wrote, as on a machine of its own. `order` begins the cluster."""
+    """Each node is installed from the engineer's folder, and cannot tell that folder anything."""
 
-    def __init__(self, order: str) -> None:
-        super().__init__()
-        self.order = order
-        self.waited_for_it = False
+    days_after_init = 0
 
     def start_node(self, name: str, *options: str) -> None:
-        if not (self.folder / "backup").exists():
-            shutil.copytree(self.folder / "keys", self.folder / "backup")
-        shutil.copytree(self.folder / "backup", self.folder / name)
-        super().start_node(name, "--key", str(self.folder / name / "node.key"), *options)
+        key = self.folder / name / "node.key"
+        key.parent.mkdir()
+        shutil.copy(self.folder / "keys" / f"node-{name}.key", key)
+        key.write_text(re.sub(r"(?<=cluster_made )\d+", lambda made: str(int(made[0]) - self.days_after_init * DAY),
+                              key.read_text()))
+        super().start_node(name, "--key", str(key), *options)
+
+
+class LateVenue(Venue):
+    days_after_init = 7
+    waited_for_begin: bool | None = None
 
     def wait_until_ready(self, node: str) -> None:
-        if self.order:
-            self.waited_for_it = stays_leaderless(self)
-            self.run(self.order)
-            self.order = ""
+        if self.waited_for_begin is None:
+            self.waited_for_begin = stays_leaderless(self)
+            self.run("begin").check_returncode()
         super().wait_until_ready(node)
 
 
@@ -38,15 +44,14 @@ def replace_machines(cluster: Cluster) -> None:
         node.kill()
         node.wait(PATIENCE)
         shutil.rmtree(cluster.folder / "data" / name)
-        shutil.rmtree(cluster.folder / name, ignore_errors=True)
-    shutil.rmtree(cluster.folder / "keys" / "keepsakes", ignore_errors=True)
+        shutil.rmtree(cluster.folder / name)
     for name in cluster.ports:
         cluster.start_node(name)
 
 
 class FoundingTest(unittest.TestCase):
-    def test_nodes_beside_the_permit_begin_by_themselves_but_only_once(self) -> None:
-        with Cluster() as cluster:
+    def test_a_first_install_needs_no_order_and_a_second_does(self) -> None:
+        with Venue() as cluster:
             replace_machines(cluster)
             self.assertTrue(stays_leaderless(cluster))
             self.assertIn("framealign begin", cluster.run("status").stdout)
@@ -54,23 +59,18 @@ class FoundingTest(unittest.TestCase):
             cluster.wait_until_ready("node1")
             self.assertIn("lost their disks", cluster.run("finish").stdout)
 
-    def test_nodes_elsewhere_wait_for_begin_which_works_only_once(self) -> None:
-        with Venue("begin") as cluster:
-            self.assertTrue(cluster.waited_for_it)
+    def test_a_late_one_waits_for_begin_which_works_only_once(self) -> None:
+        with LateVenue() as cluster:
+            self.assertTrue(cluster.waited_for_begin)
             self.assertEqual(cluster.run("begin").returncode, 0, "a cluster that runs is left as it is")
             replace_machines(cluster)
             self.assertIn("--afresh", cluster.run("begin").stderr)
-            self.assertIn("--afresh", cluster.run("begin", "--key", str(cluster.folder / "backup/admin.key")).stderr)
-            self.assertTrue(stays_leaderless(cluster))
             self.assertEqual(cluster.run("begin", "--afresh").returncode, 0)
             cluster.wait_until_ready("node1")
 
-    def test_so_does_check(self) -> None:
-        with Venue("check") as cluster:
-            replace_machines(cluster)
-            wait_until(lambda: "framealign begin" in cluster.run("status").stdout, "the seats answer")
-            cluster.run("check")
-            self.assertEqual(cluster.status()["conductor"], "")
+    def test_a_node_uses_up_the_permit_in_its_own_key(self) -> None:
+        with Venue() as cluster:
+            wait_until(lambda: "cluster_has begun" in (cluster.folder / "node1/node.key").read_text(), "it is used up")
 
 
 if __name__ == "__main__":

@@ -51,11 +51,20 @@ TEST_F(Keepsakes, SeatsThatLoseTheirKeepsakesTooAreNotReadyWithoutAnAddedNode) {
   ASSERT_TRUE(world.run_until([&] { return report_of(added).ready; }, 30s));
   stop_all();
   lose_keepsakes();
-  for (Seat& seat : seats) seat.may_found = false;  // the permit is spent
+  for (Seat& seat : seats) seat.may_found = false;  // the permit is withdrawn
   start_empty({0, 1, 2});
   EXPECT_FALSE(world.run_until([&] { return report_of(1).ready; }, 30s));
   start_node(added);
   EXPECT_TRUE(world.run_until([&] { return report_of(1).ready; }, 30s));
+}
+
+TEST_F(Keepsakes, DISABLED_NorAreThoseWhoseKeysNeverHeardThatTheClusterHadBegun) {
+  const size_t added = add_node("added");
+  ASSERT_TRUE(world.run_until([&] { return report_of(added).ready; }, 30s));
+  stop_all();
+  lose_keepsakes();
+  start_empty({0, 1, 2});
+  EXPECT_FALSE(world.run_until([&] { return report_of(1).ready; }, 30s));
 }
 
 TEST_F(Keepsakes, WipedSeatsDoNotWaitForOneThatWasRetired) {

@@ -5,7 +5,7 @@ add_library(fa_cli STATIC cluster_options.cpp reload.cpp subcommand.cpp)
 target_link_libraries(fa_cli PUBLIC fa_settings fa_wire CLI11::CLI11)
 
 file(GLOB subcommands CONFIGURE_DEPENDS *_command.cpp)
-add_executable(framealign main.cpp founding.cpp spool_files.cpp ${subcommands})
+add_executable(framealign main.cpp spool_files.cpp ${subcommands})
 set_target_properties(framealign PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_link_libraries(framealign PRIVATE
   fa_check

@@ -1,7 +1,6 @@
 // An admin's orders to one node: drain and promote.
 #include <algorithm>
 
-#include "apps/cli/cluster_options.h"
 #include "apps/cli/founding.h"
 #include "apps/status/monitor.h"
 #include "apps/status/survey/control_link.h"
@@ -184,17 +183,14 @@ Result<int> run_order(const OrderArguments& arguments, CommandKind kind) {
   if (!host) return tl::unexpected(host.error());
   Monitor monitor(**host, setup->nodes);
   const Overview overview = monitor.look();
+  note_whether_begun(*setup, overview);
   if (overview.nodes_answering() == 0) return failure("no node answers: {}", overview.nodes.front().error);
   const NodeStatus* node = find_running(overview, arguments.node);
   if (node == nullptr) return failure("no running node is named {}; `framealign status` lists them", arguments.node);
 
   const bool drains = kind == CommandKind::drain;
   const auto order_drain = [&] { return give_order(**host, node->address_to_call(), CommandKind::drain); };
-  const auto order_promotion = [&] {
-    const auto permit = FoundingPermit::beside(setup->host.key_file);
-    const Result<> told = permit.is_valid() ? allow_founding(**host, overview, permit) : Result<>();
-    return told.and_then([&] { return insist_on_promotion(**host, node->address_to_call()); });
-  };
+  const auto order_promotion = [&] { return insist_on_promotion(**host, node->address_to_call()); };
   const Result<> advisable =
       drains ? check_may_drain(overview, node->name) : check_needs_promotion(overview, node->name);
   const Result<> allowed = arguments.force ? Result<>() : advisable;

@@ -1,6 +1,6 @@
 #include <fmt/ranges.h>
 
-#include "apps/cli/cluster_options.h"
+#include "apps/cli/founding.h"
 #include "apps/cli/media_subcommands.h"
 #include "apps/show/blocks.h"
 #include "apps/status/monitor.h"
@@ -125,6 +125,7 @@ int finish(RealHost& host, const ClusterOptions::Resolved& setup, FinishTerms te
   const bool is_admin = terms.may_close = may_close(setup.host.key_file);
   Monitor monitor(host, setup.nodes);
   Overview overview = monitor.look();
+  note_whether_begun(setup, overview);
   expect_what_status_knows(overview, terms);
   FinishInquiry inquiry(host, setup.nodes, std::move(terms));
   pass_on_what_status_misses(overview, inquiry);

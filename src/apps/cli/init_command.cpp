@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <array>
 
-#include "apps/cli/founding.h"
 #include "apps/cli/subcommand.h"
 #include "apps/settings/resolve.h"
 #include "apps/show/starter.h"
@@ -103,7 +102,7 @@ Result<> make_keys(const fs::path& folder, const std::vector<MachineKey>& machin
         return tl::unexpected(file.error());
       }
     }
-    return FoundingPermit(folder).write();
+    return {};
   });
 }
 
@@ -139,8 +138,6 @@ void explain(const fs::path& settings, const fs::path& keys, const std::vector<M
     if (key.role == Role::node)
       fmt::print("  framealign node --settings {} --name {}\n", settings.string(), key.machine);
   }
-  fmt::print("\nIf any of them runs on another machine, then run this here, once:\n\n");
-  fmt::print("  framealign begin --settings {}\n", settings.string());
 }
 
 Result<int> init(const InitOptions& options) {

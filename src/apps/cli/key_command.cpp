@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "apps/cli/cluster_options.h"
+#include "apps/cli/founding.h"
 #include "apps/status/monitor.h"
 #include "platform/access/key_folder.h"
 #include "platform/io/revoker.h"
@@ -29,7 +29,14 @@ struct KeyOptions {
 // Beside the records: the revocations that some node has yet to confirm.
 RevocationStore unconfirmed_in(const KeyFolder& keys) { return {.folder = keys.path() / "unconfirmed"}; }
 
-Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolved& /*cluster*/) {
+// The key is for a node that is added or replaced, unless the cluster has yet to start.
+void look_whether_begun(const Resolved& cluster) {
+  if (!has_founding_permit(cluster.host.key_file, std::chrono::system_clock::now())) return;
+  if (const auto host = RealHost::create(cluster.host))
+    note_whether_begun(cluster, Monitor(**host, cluster.nodes).look());
+}
+
+Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolved& cluster) {
   const Result<Role> role = parse_role(options.role);
   if (!role) return tl::unexpected(role.error());
   Identity identity{options.name, *role};
@@ -40,6 +47,7 @@ Result<int> issue(const KeyOptions& options, const KeyFolder& keys, const Resolv
   if (options.priority && *role != Role::output) return failure("--priority limits only outputs");
   if (*role == Role::output) identity.highest_priority = static_cast<int8_t>(options.priority.value_or(0));
   identity.least_delay = options.least_delay_s * 1s;
+  if (*role == Role::node) look_whether_begun(cluster);
   return keys.issue(identity, options.output).map([](const std::filesystem::path& file) {
     fmt::print("{}\n", file.string());
     return kSuccess;

@@ -1,7 +1,6 @@
 #include <csignal>
 
 #include "apps/cli/cluster_options.h"
-#include "apps/cli/founding.h"
 #include "apps/settings/networks.h"
 #include "apps/show/node_source.h"
 #include "apps/show/show_option.h"
@@ -9,6 +8,7 @@
 #include "apps/status/status_server.h"
 #include "platform/access/crypto.h"
 #include "platform/access/files.h"
+#include "platform/access/founding_permit.h"
 #include "platform/access/keys.h"
 #include "platform/io/heap_warmer.h"
 
@@ -88,9 +88,10 @@ std::unique_ptr<Disk> open_keepsake(RealHost& host, const KeySettings& keys, con
   return nullptr;
 }
 
-// Without keys, a cluster is on one machine, and is nothing but its data folders.
+// Without keys, nothing outlasts the data folders.
 bool may_found(const NodeSettings& settings, const std::filesystem::path& key_file) {
-  return settings.may_found.value_or(key_file.empty() || FoundingPermit::beside(key_file).is_valid());
+  return settings.may_found.value_or(key_file.empty() ||
+                                     has_founding_permit(key_file, std::chrono::system_clock::now()));
 }
 
 // The settings come first.
@@ -140,12 +141,9 @@ Result<int> serve(RealHost& host, const NodeArguments& arguments, const HostOpti
     if (std::exchange(draining, true)) return void(outcome = failure("stopped before the drain was over"));
     (*node)->drain(Departure::restart);
   });
-  // A node has the time only once the cluster has begun.
-  if (const auto permit = FoundingPermit::beside(host_options.key_file); permit.is_valid()) {
-    host.run_until([&] { return outcome || (*node)->cluster_now(); });
-    if (const Result<> spent = (*node)->cluster_now() ? permit.spend() : Result<>(); !spent)
-      host.log(Severity::warning, spent.error());
-  }
+  // A node has the time only once the cluster has begun. Its key may well be read-only, and the keepsake must then do.
+  host.run_until([&] { return outcome || (*node)->cluster_now(); });
+  if ((*node)->cluster_now()) std::ignore = withdraw_founding_permit(host_options.key_file);
   host.run_until([&] { return outcome.has_value(); });
   if (!*outcome) host.log(Severity::error, outcome->error());
   return *outcome ? kSuccess : kFailure;

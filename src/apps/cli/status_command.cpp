@@ -2,7 +2,6 @@
 #include <algorithm>
 #include <set>
 
-#include "apps/cli/cluster_options.h"
 #include "apps/cli/founding.h"
 #include "apps/status/diagnose/preshow.h"
 #include "apps/status/diagnose/revocation_check.h"
@@ -16,12 +15,14 @@ namespace {
 constexpr Duration kGlance = 500ms;  // two looks, which is enough for rates
 constexpr Duration kCloseLook = 3s;
 
-Result<int> with_monitor(const ClusterOptions& cluster, const std::function<int(Monitor&)>& use) {
+Result<int> with_monitor(const ClusterOptions& cluster, const std::function<int(Monitor&, const Overview&)>& use) {
   const auto setup = cluster.resolve();
   if (!setup) return tl::unexpected(setup.error());
   return RealHost::create(setup->host).map([&](const std::unique_ptr<RealHost>& host) {
     Monitor monitor(*host, setup->nodes);
-    return use(monitor);
+    const Overview overview = monitor.look_for(kGlance);
+    note_whether_begun(*setup, overview);
+    return use(monitor, overview);
   });
 }
 
@@ -44,8 +45,7 @@ Result<int> print_password(const ClusterOptions::Resolved& setup) {
 
 Result<int> run_status(const StatusArguments& arguments) {
   if (arguments.password) return arguments.cluster.resolve().and_then(print_password);
-  return with_monitor(arguments.cluster, [&](Monitor& monitor) {
-    const Overview overview = monitor.look_for(kGlance);
+  return with_monitor(arguments.cluster, [&](Monitor& /*monitor*/, const Overview& overview) {
     if (arguments.json) {
       fmt::print("{}\n", render_json(overview));
     } else if (arguments.history && overview.nodes_answering() > 0) {
@@ -86,8 +86,7 @@ std::set<std::string> to_dismiss(const Overview& overview, const std::string& na
   return names;
 }
 
-int dismiss(Monitor& monitor, const std::vector<std::string>& asked) {
-  const Overview before = monitor.look_for(kGlance);
+int dismiss(Monitor& monitor, const Overview& before, const std::vector<std::string>& asked) {
   if (before.nodes_answering() == 0) {
     fmt::print("{}", render_text(before, false));
     return kFailure;
@@ -123,8 +122,10 @@ Run configure_dismiss(CLI::App& app) {
   which->add_flag("--all")->description("Everything that is missing now");
   cluster->add_to(app, Role::admin);
   app.footer("The history keeps it, and one that comes back and goes missing again is a new problem.");
-  return
-      [cluster, names] { return with_monitor(*cluster, [&](Monitor& monitor) { return dismiss(monitor, *names); }); };
+  return [cluster, names] {
+    return with_monitor(*cluster,
+                        [&](Monitor& monitor, const Overview& before) { return dismiss(monitor, before, *names); });
+  };
 }
 
 const Subcommand kDismiss("dismiss", "Accept that a machine, camera or output is missing", configure_dismiss);
@@ -136,11 +137,10 @@ struct CheckArguments {
 };
 
 Result<int> check(const ClusterOptions::Resolved& setup, const CheckArguments& arguments) {
-  // Scripts that are older than `begin` start the nodes and come straight here.
-  if (const Result<> begun = begin_if_new(arguments.cluster); !begun) return tl::unexpected(begun.error());
   const auto host = RealHost::create(setup.host);
   if (!host) return tl::unexpected(host.error());
   const Overview overview = Monitor(**host, setup.nodes).look_for(kCloseLook);
+  note_whether_begun(setup, overview);
   std::vector<Finding> findings = check_preshow(overview, {from_seconds(arguments.minutes * 60), arguments.cameras});
   if (!setup.host.key_file.empty() && overview.nodes_answering() > 0) {
     findings.push_back(check_revocations(**host, overview, setup.settings.keys.admin.parent_path()));

@@ -269,8 +269,8 @@ class NodeConductor final : public Conductor {
           "this node's disk is new or restored, so it votes only once every node is up, or a conductor has admitted it";
     if (is_forbidden_to_found())
       problem =
-          "no node remembers this cluster. If it has never run, run `framealign begin` where `init` ran. If its nodes "
-          "were all replaced, bring back a disk, or promote a node";
+          "no node remembers this cluster, so they may all have been replaced; bring back a disk, or promote a node. "
+          "If it has never run, run `framealign begin`";
     if (problem.empty()) {
       next_warning_ = host_.now() + kMisfitPatience;
     } else if (host_.now() >= next_warning_) {

@@ -5,20 +5,18 @@
 
 #include "platform/access/crypto.h"
 #include "platform/access/files.h"
+#include "platform/access/founding_permit.h"
 
 namespace framealign {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr auto kSecretFile = "cluster.secret";
-// One file for each key, named by its id. Revoking renames it, so two admins cannot undo each other's work.
-constexpr auto kRecordFolder = "records";
 constexpr auto kIssued = ".issued";
 constexpr auto kRevoked = ".revoked";
 
 fs::path record_file(const fs::path& folder, const KeyId& id, const char* state) {
-  return folder / kRecordFolder / (to_hex(id) + state);
+  return folder / KeyFolder::kRecordFolder / (to_hex(id) + state);
 }
 
 // The grant, then the highest priority. Keys of 272142c and before have no limit.
@@ -51,9 +49,13 @@ Result<KeyFolder> KeyFolder::create(const fs::path& folder) {
   if (fs::exists(folder / kSecretFile, error)) return failure("{} already holds a cluster's keys", folder.string());
   if (auto made = make_folder(folder / kRecordFolder); !made) return tl::unexpected(made.error());
   const Issuer issuer = Issuer::for_new_cluster();
-  return write_private_file(folder / kSecretFile, issuer.text(), IfExists::fail).map([&] {
-    return KeyFolder(folder, issuer);
-  });
+  return grant_founding_permit(folder, std::chrono::system_clock::now())
+      .and_then([&] { return write_private_file(folder / kSecretFile, issuer.text(), IfExists::fail); })
+      .map([&] { return KeyFolder(folder, issuer); });
+}
+
+std::string KeyFolder::text_of(const Key& key) const {
+  return key.text() + (key.is_node() ? founding_permit_in(folder_) : "");
 }
 
 Result<KeyFolder> KeyFolder::open(const fs::path& folder) {
@@ -82,8 +84,9 @@ Result<fs::path> KeyFolder::issue(const Identity& identity, fs::path file) const
   }
   // The record comes first, so that no key ever exists that could not be revoked.
   const fs::path record = record_file(folder_, key->grant.id(), kIssued);
-  const Result<> saved =
-      write_private_file(record, record_of(key->grant), IfExists::fail).and_then([&] { return key->save(file); });
+  const Result<> saved = write_private_file(record, record_of(key->grant), IfExists::fail).and_then([&] {
+    return write_private_file(file, text_of(*key), IfExists::fail);
+  });
   if (!saved) unlink(record.c_str());
   return saved.map([&] { return file; });
 }
@@ -119,7 +122,7 @@ Result<std::vector<fs::path>> KeyFolder::upgrade() {
     Key key = issuer_.key_for(grant);
     if (key.is_node()) key.revoked = revoked_among(*records);
     for (const fs::path& file : files.try_emplace(grant.id(), 1, unused_file_for(grant)).first->second) {
-      if (auto saved = write_private_file(file, key.text(), IfExists::replace); !saved)
+      if (auto saved = write_private_file(file, text_of(key), IfExists::replace); !saved)
         return tl::unexpected(saved.error());
       written.push_back(file);
     }

@@ -17,6 +17,10 @@ class KeyFolder {
     bool revoked = false;
   };
 
+  static constexpr auto kSecretFile = "cluster.secret";
+  // One file for each key, named by its id. Revoking renames it, so two admins cannot undo each other's work.
+  static constexpr auto kRecordFolder = "records";
+
   static Result<KeyFolder> create(const std::filesystem::path& folder);  // never over an existing cluster's
   static Result<KeyFolder> open(const std::filesystem::path& folder);
 
@@ -33,6 +37,8 @@ class KeyFolder {
 
  private:
   KeyFolder(std::filesystem::path folder, const Issuer& issuer) : folder_(std::move(folder)), issuer_(issuer) {}
+
+  std::string text_of(const Key& key) const;
 
   std::filesystem::path folder_;
   Issuer issuer_;
