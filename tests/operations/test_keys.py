@@ -42,6 +42,8 @@ class SeparateMachines(Cluster):
             self.stop_node(name, **clear)
         for name in self.nodes:
             self.start_node(name, *options)
+        if clear.get("clear_machine"):
+            self.run("begin", "--afresh").check_returncode()
         for name in self.nodes:
             self.wait_until_ready(name)
 
