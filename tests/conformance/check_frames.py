@@ -259,7 +259,8 @@ def is_false(reason: str, frame: Frame, gop: list[Frame], view: View, excuses: E
             excuses.outage(capture, missed_at) or excuses.output(view, capture, missed_at))
     if reason == "missed":
         plainly_late = frame.sent.at > due + LAPSE_DOUBT
-        return view.output.complete or (plainly_late and not excuses.any_trouble(view, frame, frame.sent.at))
+        heard_of_by = frame.sent.at + AT_A_NODE_BY
+        return view.output.complete or (plainly_late and not excuses.any_trouble(view, frame, heard_of_by))
     if reason == "unavailable":
         return not excuses.any_node(capture, missed_at)
     if reason == "superseded":

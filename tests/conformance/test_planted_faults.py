@@ -720,6 +720,13 @@ class PlantedFaults(unittest.TestCase):
             self.group("live", 50).gaps[0] = Gap("slow", RUN, 50, 50, reason)
             self.expect("true reasons")
 
+    def test_a_late_frame_may_be_missed_only_if_it_was_still_on_its_way_at_a_fault(self) -> None:
+        self.group("live", 50).gaps[0] = Gap("slow", RUN, 50, 50, "missed")
+        self.fault("power_loss", "a", 3.11, 6)
+        self.expect("true reasons")
+        self.fault("power_loss", "a", 3.09, 6)
+        self.expect()
+
     def test_a_part_that_misses_its_aim(self) -> None:
         self.plan.aims = ("moves",)
         self.expect("moves")
