@@ -69,8 +69,8 @@ class Cluster:
     running: ClassVar[list["Cluster"]] = []
 
     def __init__(self, program: Path = BUILD / "framealign", ring_gb: float = 0.3, seats: int = 3,
-                 more_settings: str = "") -> None:
-        self.more_settings = more_settings  # from within [agent]
+                 more_settings: str = "", agent_has_data: bool = True) -> None:
+        self.agent_settings = ('data = "data"\n' if agent_has_data else "") + more_settings
         self.program = program
         self.ring_gb = ring_gb
         self.cleanup = ExitStack()
@@ -90,7 +90,7 @@ class Cluster:
             self.run("init", str(self.folder), "--nodes", seats).check_returncode()
             with self.settings.open("a") as file:
                 file.write(f'[node]\ndata = "data"\nring_gb = {self.ring_gb}\ndisk_mb_per_s = 1000\n')
-                file.write('[agent]\nsocket = "agent.sock"\ndata = "data"\n' + self.more_settings)
+                file.write('[agent]\nsocket = "agent.sock"\n' + self.agent_settings)
             for name in self.ports:
                 self.start_node(name)
             self.agent = self.start(self.program, "agent", "--name", "stage")

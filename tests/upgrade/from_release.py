@@ -1,35 +1,23 @@
 #!/usr/bin/python3
 """Runs this build in one show with the real programs of the last release. CI has no second build, so run it by hand:
 
-    FRAMEALIGN_EARLIER=FOLDER PYTHONPATH=tests/support:build/python tests/upgrade/from_release.py
+    PYTHONPATH=tests/support:build/python tests/upgrade/from_release.py
 
-FOLDER is that release's build. Without it, the release is built from its commit, in build/earlier.
+It builds that release in $FRAMEALIGN_RELEASES, or else in build/releases.
 """
-import os
 import signal
 import subprocess
 import unittest
 from pathlib import Path
 
-from cluster import BUILD, PATIENCE, Cluster, wait_until
+from cluster import PATIENCE, Cluster, wait_until
+from earlier_releases import program_of
 from rolling_upgrade import THIS, Watch, restart_node
 from studio import FPS, Camera, Machine, Studio, numbers_in
 
-LAST_RELEASE = "e21027e4"
-EARLIER = Path(os.environ.get("FRAMEALIGN_EARLIER", BUILD / "earlier/build")).absolute() / "framealign"
+EARLIER = program_of("e21027e4")
 THERE_AND_BACK_AND_THERE = (THIS, EARLIER, THIS)
 RELEASES = {"old": EARLIER, "new": THIS}
-
-
-def setUpModule() -> None:
-    if "FRAMEALIGN_EARLIER" in os.environ or EARLIER.exists():
-        return
-    source = EARLIER.parents[1]
-    source.mkdir(exist_ok=True)
-    archive = subprocess.check_output(["git", "archive", LAST_RELEASE], cwd=Path(__file__).parents[2])
-    subprocess.run(["tar", "-x"], input=archive, cwd=source, check=True)
-    subprocess.run(["cmake", "-S", source, "-B", EARLIER.parent, "-GNinja", "-DCMAKE_BUILD_TYPE=Release"], check=True)
-    subprocess.run(["ninja", "-C", EARLIER.parent, "programs"], check=True)
 
 
 def stop(process: subprocess.Popen[str]) -> None:

@@ -11,7 +11,7 @@ struct MediaSubcommand {
   std::string_view summary;
 };
 
-inline constexpr MediaSubcommand kIngestCommand{"ingest", "Carry a stock encoder's MPEG-TS or RTP to the agent"};
+inline constexpr MediaSubcommand kIngestCommand{"ingest", "Time a stock encoder's stream, and hand it to the agent"};
 inline constexpr MediaSubcommand kServeCommand{"serve", "Send cameras as one multi-program MPEG-TS"};
 inline constexpr MediaSubcommand kRouterCommand{"router", "Listen for SRT readers, who each choose a camera"};
 inline constexpr MediaSubcommand kSrtUrlCommand{"srt-url", "Print the address at which a key reads from a router"};

@@ -121,7 +121,7 @@ Run configure_dismiss(CLI::App& app) {
   add_names(*which, "names", *names, "Machines, cameras or outputs");
   which->add_flag("--all")->description("Everything that is missing now");
   cluster->add_to(app, Role::admin);
-  app.footer("The history keeps it, and one that comes back and goes missing again is a new problem.");
+  app.footer("The list of events still has it. One that comes back and goes missing again is a new problem.");
   return [cluster, names] {
     return with_monitor(*cluster,
                         [&](Monitor& monitor, const Overview& before) { return dismiss(monitor, before, *names); });

@@ -17,7 +17,8 @@ void EndpointOptions::add_to(CLI::App& app, const std::string& name, const std::
   option_ = name;
   app.add_option(name, text_, description)->type_name("WHERE")->capture_default_str();
   app.add_option("--passphrase-file", passphrase_file_,
-                 "A file whose first line is SRT's passphrase, or the RTSP user's password")
+                 name == "--from" ? "A file whose first line is SRT's passphrase, or the RTSP user's password"
+                                  : "A file whose first line is SRT's passphrase")
       ->type_name("FILE");
   app.add_flag("--srt-call", call_, "SRT: call that address, rather than listen at it");
   add_srt_latency_option(app, latency_ms_);
@@ -141,7 +142,7 @@ CLI::Option* add_past_options(CLI::App& app, media::PastTimes& times, const std:
   };
   constexpr auto kForms = "A local time of day, HH:MM:SS[.F], or a timecode of the first camera, HH:MM:SS:FF";
   auto* start = app.add_option("--start", times.start, kForms)->type_name("TIME")->check(check_form);
-  app.add_option("--end", times.end, "The same")->type_name("TIME")->check(check_form);
+  app.add_option("--end", times.end, "Where to stop, in either form of --start")->type_name("TIME")->check(check_form);
   const auto take_ago = [&times](double seconds) { times.ago = from_seconds(seconds); };
   return app.add_option_function<double>(ago_name, take_ago, ago_description)
       ->check(CLI::Range(0.0, to_seconds(24h)))
