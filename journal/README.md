@@ -203,6 +203,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | --- | --- |
 | [What the cures cost](what-the-cures-cost.md) | The lines, states and durations that ending losses and wrong answers took, and what new seeds found then |
 | [Work that was set aside](work-that-was-set-aside.md) | Fix the known bugs first, and then bring it back in one merge |
+| [The fixes of each release](fixes-of-each-release.md) | Every fix up to e21027e4, and what it cost |
 | [What exploring found](what-exploring-found.md) | The bugs, and the seeds that still fail |
 | [Frames that no gap named](frames-that-no-gap-named.md) | A run's start never passes an owed frame, and a run that vanishes is named |
 | [B-frames without their reference](b-frames-without-their-reference.md) | A bundle that has begun is finished first, and patience runs while any member serves |
