@@ -20,6 +20,8 @@ namespace {
 // A count of events is the same on every machine and in every build.
 constexpr double kLeastEvents = 5e6;
 constexpr double kEventsPerCameraSecond = 1e4;
+// Nodes go on calling each other for minutes after a show, while the checker waits for a slow output.
+constexpr double kEventsPerPathBetweenNodes = 3e4;
 // Only CPU time can catch a handler that never returns. A limit on the whole show would fail a heavy one on a slow
 // machine, so this is for one step of virtual time.
 constexpr itimerval kLongestStep{.it_value = {.tv_sec = 60}};
@@ -53,7 +55,9 @@ Trial trial_of(const Outcome& outcome) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   dup2(file, STDERR_FILENO);
   const double camera_seconds = scenario.duration_s * scenario.count_of(TargetKind::camera);
-  const auto most_events = static_cast<uint64_t>(kLeastEvents + kEventsPerCameraSecond * camera_seconds);
+  const double paths = scenario.cluster.nodes * scenario.cluster.nodes * scenario.cluster.networks;
+  const auto most_events = static_cast<uint64_t>(kLeastEvents + kEventsPerCameraSecond * camera_seconds +
+                                                 kEventsPerPathBetweenNodes * paths);
   const rlimit no_core{0, 0};
   setrlimit(RLIMIT_CORE, &no_core);
   const auto begin_step = [](Duration /*simulated*/) { setitimer(ITIMER_PROF, &kLongestStep, nullptr); };
