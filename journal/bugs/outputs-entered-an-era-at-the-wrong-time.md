@@ -9,5 +9,7 @@ Drawn shows 110500527 and 110200560, as `unsynced` gaps with nothing wrong with 
 
 The first guess for the second was the stand-in for a lost skip, which that show also had. Printing each output's skips showed one with 19.95 s where the others had 10.
 
+An output that is still ahead of such an era also compared its frames with its own absences, and so said `slow_output` while running (seed 5001272). Those frames are now `missed`.
+
 ## Test
 The scenarios `far-output-follows-a-contested-branch` and `output-follows-a-brief-era-below-its-own`.

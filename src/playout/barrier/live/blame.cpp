@@ -127,14 +127,14 @@ bool Blame::came_in_time(ClusterTime instant) const {
 
 GapReason Blame::reason_for_missing(const EntryHeader& header) const {
   const auto has_it = [&](const auto& span) { return span.from <= header.instant && header.instant < span.through; };
+  // Absences and the stores' word are in this era's time, and a later one may have begun below it.
+  const bool is_of_another_era = rules_.era != 0 && header.era != rules_.era;
   if (came_in_time(Position{header.run, header.seq})) {
-    const bool in_absence =
-        header.era >= rules_.era && std::ranges::any_of(absences_, has_it);  // which is in this era's time
+    const bool in_absence = !is_of_another_era && std::ranges::any_of(absences_, has_it);
     return in_absence && header.instant > rules_.ages_unsure_through ? GapReason::slow_output : GapReason::missed;
   }
   if (std::chrono::microseconds(header.age_us) >= rules_.oldest_in_time) return GapReason::late;
-  // A store takes the frames of an earlier era for older than they are.
-  if (header.era < rules_.era || has_it(state_.lapse)) return GapReason::missed;
+  if (is_of_another_era || has_it(state_.lapse)) return GapReason::missed;
   return spoken_past_hand_ || header.instant <= spoken_through_ ? GapReason::late : GapReason::missed;
 }
 
