@@ -27,8 +27,9 @@ class PathEstimate {
   void note_trains(size_t bytes, Duration arriving);
   void review(double pressure, MachineTime now);  // after each report
 
-  double pace() const { return pace_; }                            // this and the next: bytes a second
-  double train_rate() const;                                       // the best of late
+  double pace() const { return pace_; }  // this and the next: bytes a second
+  double train_rate() const;             // the best of late
+  double latest_train_rate() const { return latest_train_rates_[0]; }
   double steady_train_rate() const { return steady_train_rate_; }  // a hiccup on the path inflates the best
   Duration train_time(MachineTime now) const;                      // so much of the pace may leave at once
   bool has_seen_trains() const { return train_rates_[0] > 0; }

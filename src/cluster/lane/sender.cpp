@@ -18,6 +18,7 @@ constexpr int kMostShare = 4;  // times theirs
 constexpr Duration kMostHeadStart = 24ms;
 constexpr int kLeastShare = 32;  // a lane may always have one such part of that
 constexpr Duration kLongestQueue = 250ms;
+constexpr double kSteepFall = 8;
 constexpr size_t kFirstWindow = 32'000;  // beyond what the path holds
 constexpr double kBestKept = 0.99;       // from one report to the next
 constexpr size_t kLeastWindow = 3;       // packets
@@ -153,7 +154,11 @@ size_t Sender::window(MachineTime now) {
   const Duration allowed = allowed_queue(now);
   // The trains of busy lanes show only their shares, and the window is shared out again below.
   const bool has_room = path_.round_trip() < path_.least_round_trip() + allowed;
-  const double rate = std::max(sending_rate(), has_room ? share_.delivery_rate() : 0);
+  // The trains' rate outlasts a fall, and a path that has shrunk to an eighth would be seconds behind by then.
+  const bool has_shrunk = report_delay_ > empty_path + allowed + kSilence / 2 &&
+                          kSteepFall * path_.latest_train_rate() < path_.train_rate();
+  const double rate =
+      has_shrunk ? path_.latest_train_rate() : std::max(sending_rate(), has_room ? share_.delivery_rate() : 0);
   const auto flying = static_cast<double>(flight_.bytes());
   const Duration own = from_seconds(flying / rate);
   const Duration trip = std::max(report_delay_, flight_.empty() ? 0ns : now - flight_.first_sent());
