@@ -102,6 +102,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Limits of a gateway](limits-of-a-gateway.md) | In a crowd, idle clients get no links, and the oldest absent names get a gap |
 | [Failover on lossy paths](lossy-paths.md) | A second connection for live outputs, and cameras leave a queued link early |
 | [Spreading load](spreading-load.md) | Outputs move cameras by chance to quieter holders, and hot cameras get mirrors |
+| [A small link and a slow node](a-small-link-and-a-slow-node.md) | A link that brings more with no queue shows that the narrow place is not shared, and a lane heeds a steep fall at once |
 | [Whose fault a gap is](whose-fault-a-gap-is.md) | Stores say how old each frame was on arrival, and blame needs a fact |
 | [No blame for links](a-live-output-does-not-judge-its-links.md) | `slow_output` is only for a program that was not taking groups. What links cost is `missed`. |
 | [When input may not gather](when-input-may-not-gather.md) | Not at a short delay, nor in the middle of a large frame |

@@ -189,5 +189,15 @@ TEST(CameraRate, IsForEachSecondOfTheCamerasOwnTime) {
   EXPECT_NEAR(rate.value(), 120'000, 2000);
 }
 
+// A rate that rests on a few frames and a keyframe can be several times too high.
+TEST_F(CameraBudgetTest, TheFirstCameraTakesItsPlaceBackOnceItIsSeenToFit) {
+  cameras_[0].rate = 4 * kCamera;
+  run_for(4s, 1.5);
+  ASSERT_EQ(picture(), ".#......");
+  cameras_[0].rate = kCamera;
+  run_for(2s, 1.5);
+  EXPECT_EQ(picture(), "#.......");
+}
+
 }  // namespace
 }  // namespace framealign

@@ -239,13 +239,16 @@ bool CameraBudget::shed(std::span<Camera> cameras, const Links& links, Duration 
 void CameraBudget::admit(std::span<Camera> cameras, double room, bool contended, MachineTime now) {
   const bool plainly_more = room > (1 + (contended ? kFirstStep : kNoise)) * too_much_;
   if (now < patient_until_ && !plainly_more) room = std::min(room, kReturnsWithin * too_much_);
-  double left = room - kept_rate(cameras);
+  // Lesser cameras may have been kept in the place of one that then seemed too heavy to play even alone.
+  double left = room;
+  bool any_returns = false;
   for (Camera& camera : cameras) {
-    if (!camera.shed || camera.rate > room) continue;
+    if (camera.shed && camera.rate > room) continue;
     left -= camera.rate;
-    camera.shed = left < 0;
-    admitted_ |= !camera.shed && camera.rate > 0;
+    any_returns |= camera.shed && camera.rate > 0 && left >= 0;
+    if (camera.shed || any_returns) camera.shed = left < 0;
   }
+  admitted_ |= any_returns;
 }
 
 void CameraBudget::share_again(std::span<Camera> cameras) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 namespace framealign {
 namespace {
@@ -84,20 +85,30 @@ bool all_links_share_a_queue(Feeds& feeds, MachineTime now) {
 
 // If the output's own link were too small, the others would lose packets or wait in its queue too.
 bool only_one_path_is_bad(Feeds& feeds, MachineTime now) {
-  size_t bad = 0;
-  size_t sound = 0;
-  for (const auto& link : feeds.links()) {
-    if (link->subscriptions == 0) continue;
+  // Cameras leave a shaky link for its twin.
+  auto links = feeds.links() |
+               std::views::filter([&](const auto& link) { return link->subscriptions > 0 && !link->is_shaky(now); });
+  const auto keeps_up = [&](const ReaderLink& link) {
+    return !link.figures().lossy() && !link.silent(now) && link.wait(now) < link.distance() + CameraBudget::kFull;
+  };
+  // Were one narrow place shared, no link could bring more than one with a backlog, and meet no queue.
+  const auto is_outrun = [&](const ReaderLink& link) {
+    return std::ranges::any_of(links, [&](const auto& other) {
+      return keeps_up(*other) && other->extra_lag(now) < kLanesQueue &&
+             other->figures().carried > link.figures().carried;
+    });
+  };
+  const ReaderLink* bad = nullptr;
+  for (const auto& link : links) {
+    if (keeps_up(*link)) continue;
     // A lane slows down before it loses packets, so its path may show only as a lag.
-    if (link->figures().lossy() || (link->has_lane() && link->flowing(now) && link->extra_lag(now) > kOthersQueue)) {
-      ++bad;
-    } else if (link->silent(now) || link->wait(now) >= link->distance() + CameraBudget::kFull) {
-      return false;
-    } else {
-      ++sound;
-    }
+    const bool lags = link->has_lane() && link->extra_lag(now) > kOthersQueue;
+    const bool is_held_back = link->flowing(now) && (lags || is_outrun(*link));
+    if (!link->figures().lossy() && !is_held_back) return false;
+    if (bad != nullptr && !link->leads_to_node_of(bad)) return false;
+    bad = link.get();
   }
-  return bad == 1 && sound > 0;
+  return bad != nullptr && std::ranges::any_of(links, [&](const auto& link) { return keeps_up(*link); });
 }
 
 Duration queue_on_other_links(Feeds& feeds, const ReaderLink& link, MachineTime now) {
