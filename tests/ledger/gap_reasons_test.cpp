@@ -36,7 +36,10 @@ class Shelf final : public LedgerReader {
     for (uint64_t index = entries.first; index < entries.end; ++index) {
       EntryHeader& header = fetched.emplace_back().header;
       header = {.run = entries.run, .index = index, .seq = index, .era = 1, .rate = {50, 1}, .key = true};
-      header.bundle_time = header.instant = header.capture = time_of(index);
+      header.instant = header.capture = time_of(index);
+      header.bundle_size = bundle_size;
+      header.bundle_offset = static_cast<uint8_t>(index % bundle_size);
+      header.bundle_time = time_of(header.bundle_first());
       if (const auto last = last_entries_.find(header.position()); last != last_entries_.end())
         header.kind = last->second;
     }
@@ -52,6 +55,8 @@ class Shelf final : public LedgerReader {
   uint64_t cluster() const override { return 0; }
   std::optional<bool> continues(uint64_t /*cluster*/) const override { return true; }
   std::string problem() const override { return {}; }
+
+  uint8_t bundle_size = 1;
 
  private:
   Listing listing_{.ready = true, .unknown_through = kStart + 1min};
@@ -88,16 +93,26 @@ class Merging : public testing::Test {
 };
 
 // A fetch has come back short, and the listing dates that hole by the end of all that its store had.
-TEST_F(Merging, AnOutputAtTheEndOfFullRingsDoesNotPassWhatIsHeldBehindAHole) {
-  rules_.floor = kStart + 30s;
-  shelf_.add(kRun,
-             {{0, 10, Standing::held, kStart, time_of(100)},
-              {10, 12, Standing::pending, kStart, time_of(100), Hindrance::unconfirmed},
-              {12, 101, Standing::held, kStart, time_of(100)}},
-             EntryKind::end);
-  take_groups();
-  EXPECT_GE(camera_.outlook().watermark, time_of(9));
-  EXPECT_LT(camera_.outlook().watermark, time_of(12));
+class EndOfFullRings : public Merging {
+ protected:
+  ClusterTime how_far_it_goes() {
+    rules_.floor = kStart + 30s;
+    shelf_.add(kRun,
+               {{0, 10, Standing::held, kStart, time_of(98)},
+                {10, 12, Standing::pending, kStart, time_of(98), Hindrance::unconfirmed},
+                {12, 99, Standing::held, kStart, time_of(98)}},
+               EntryKind::aligned);
+    take_groups();
+    EXPECT_GE(camera_.outlook().watermark, time_of(8));
+    return camera_.outlook().watermark;
+  }
+};
+
+TEST_F(EndOfFullRings, AnOutputDoesNotPassWhatIsHeldBehindAHole) { EXPECT_LT(how_far_it_goes(), time_of(12)); }
+
+TEST_F(EndOfFullRings, NorWhatItHasOfABundleThatTheHoleCuts) {
+  shelf_.bundle_size = 3;
+  EXPECT_LT(how_far_it_goes(), time_of(9));
 }
 
 // The output has gone past a take, whose newest entry is saved before its backlog.

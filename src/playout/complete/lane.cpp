@@ -124,8 +124,7 @@ ClusterTime Lane::reach() const {
   // The frames behind a hole are held, and only one that keeps unaligned frames can afford to pass them.
   const bool may_pass = rules.keep_unaligned || obstacle->end == Stretch::kToEndOfRun;
   if (wait == Wait::passed && obstacle->first == last_obstacle.first && may_pass) return ClusterTime::max();
-  if (!may_pass && obstacle->hindrance == Hindrance::unconfirmed && supply.is_fetching_behind_hole())
-    return own_reach();
+  if (!may_pass && supply.awaits_an_answer_at_hole()) return own_reach();
   const ClusterTime excused = is_hurried ? rules.floor : ClusterTime{};
   return std::max(own_reach(), may_pass ? excused : std::min(excused, obstacle->latest - 1ms));
 }

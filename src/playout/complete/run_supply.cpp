@@ -116,9 +116,15 @@ std::optional<Range> RunSupply::next_fetch_behind_hole() {
   return wanted;
 }
 
-bool RunSupply::is_fetching_behind_hole() const {
+bool RunSupply::awaits_an_answer_at_hole() const {
+  const Stretch* hole = obstacle();
+  if (hole == nullptr) return false;
+  const std::optional<Range> asked = fetching_.first_from({run_, std::max(hole->first, next_)});
+  if (asked && asked->first < hole->end) return true;
+  if (hole->hindrance != Hindrance::unconfirmed) return false;
   const Stretch* held = held_behind_hole();
-  return held != nullptr && !hand_.contains(held->first);
+  const bool cuts_a_bundle = !hand_.empty() && hand_.begin()->first < hole->end;
+  return cuts_a_bundle || (held != nullptr && !hand_.contains(held->first));
 }
 
 std::optional<uint64_t> RunSupply::bundle_behind_hole(ClusterTime until) const {

@@ -79,7 +79,8 @@ class RunSupply {
 
   // To leave a hole behind that may still fill: fetch these, find where to part the run, and end this part there.
   std::optional<Range> next_fetch_behind_hole();
-  bool is_fetching_behind_hole() const;  // until then, the hole's end is only loosely dated
+  // One is on its way that will bring frames at the obstacle, or date its end. Going past it would make them late.
+  bool awaits_an_answer_at_hole() const;
   std::optional<uint64_t> bundle_behind_hole(ClusterTime until) const;  // if it begins by then
   void end_at(uint64_t index);
 
