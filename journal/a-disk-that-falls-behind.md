@@ -41,6 +41,17 @@ An agent keeps a place for each such store. With one for both, the quicker disk 
 | 2,400 and 1,600 | 77 s | 31 s | Lost over 47% | Every frame |
 | 1,000 and 1,000 | Not all saved in 167 s | 64 s | Lost over 32% | Every frame |
 
+The line had a price that we saw only later. It gains 0.8 s a second at most, so new frames went on waiting for longer than the disks had been slow, and a machine that died then took them with it (`sim --explore 1 --buildings --seed 111000277`).
+A store now drops the line once it has moved over 4 s of the show without waiting for the disk, if no hold is open or the ring can take four times the backlog. A ring that is too small for that keeps the order, which is what it was for.
+
+| `machine-dies-soon-after-the-disks-recover`, with a live output too: disks at about a quarter of the need until 29 s, and a death at 48 s | Before | After |
+| --- | --- | --- |
+| The last capture whose acknowledgement took over 1 s | 47.8 s | 30.6 s |
+| When the backlog was saved | 50.6 s | 40.1 s |
+| Frames that died unsaved, of 4,884 | 330 | 2 |
+
+A faster line was not built: an agent's budget is three times its cameras, and live frames that a store refuses use a third of it.
+
 **Page faults stopped the picture.** A profile by tenths of a second showed the loop asleep for most of a second, from 0.8 s into the show, while its readers faulted in pages at about 300 MB/s a core.
 The 420 MB of warmed heap had run out, and one warming thread, 48 MB ahead, was slower than the show. Outputs shed cameras, and kept them shed. Four threads now keep a third ahead, in a heap of 2 GB.
 On a busy guest, 8 s of that show released 40% of its timely frames before this change alone, and all of them after it (one run each).

@@ -11,6 +11,7 @@ constexpr Duration kDiskRest = 1s;        // before it asks for frames again
 constexpr Duration kDiskWellAgain = 10s;  // before the problem is no longer reported
 constexpr Duration kLongestQueue = 1s;
 constexpr uint64_t kRepairQueueBytes = uint64_t{48} << 20;
+constexpr uint64_t kRoomOverBacklog = 4;  // the show goes on meanwhile, and recorders must then read it all
 constexpr std::string_view kTooSlow = "the disk is too slow for the show";
 constexpr std::string_view kFull = "the disk is full of frames that a recording lacks, so it refuses new ones";
 static_assert(kLongestQueue < kMaxLiveAge && kMaxFrameBytes < kRepairQueueBytes);
@@ -26,11 +27,12 @@ bool WriteGate::admit(const Entry& entry, Ring::Origin origin) {
       bytes <= kQueueBytes || (bytes <= memory_limit_ && ring_.oldest_wait(host_.now(), origin) < kLongestQueue);
   if (ring_.is_in_its_reserve()) {
     note_problem(std::string(kFull));
-    line_.admit(entry.header.bundle_time, false);  // so that what it refuses is later saved in order
+    line_.admit(entry.header.bundle_time, entry.payload.size(),
+                false);  // so that what it refuses is later saved in order
     return fits && !ring_.has_no_room() && entry.header.bundle_time <= ring_.needed_until();
   }
   if (!fits) note_problem(std::string(kTooSlow));
-  return line_.admit(entry.header.bundle_time, fits);
+  return line_.admit(entry.header.bundle_time, entry.payload.size(), fits);
 }
 
 void WriteGate::review(MachineTime now, Duration elapsed, MachineTime listening_since) {
@@ -38,6 +40,9 @@ void WriteGate::review(MachineTime now, Duration elapsed, MachineTime listening_
   const bool was_behind = line_.until().has_value();
   if (problem_ != kFull) {
     line_.advance(elapsed, wait);
+    // New frames wait behind the line, and would die with their machines. The order matters only to a ring that turns.
+    const std::optional<uint64_t> backlog = line_.backlog_of_a_recovered_disk();
+    if (backlog && kRoomOverBacklog * *backlog < ring_.room_before(ring_.newest())) line_.drop();
   } else if (!ring_.is_in_its_reserve()) {
     line_.advance_for_a_hold(elapsed, wait);
   }
@@ -53,7 +58,7 @@ void WriteGate::review(MachineTime now, Duration elapsed, MachineTime listening_
 }
 
 void WriteGate::note_no_hold_is_open() {
-  if (problem_ == kFull && !ring_.is_in_its_reserve()) line_.drop();
+  if (problem_ == kFull ? !ring_.is_in_its_reserve() : line_.backlog_of_a_recovered_disk().has_value()) line_.drop();
 }
 
 std::optional<ClusterTime> WriteGate::saves_until() const {
