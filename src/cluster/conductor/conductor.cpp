@@ -609,7 +609,8 @@ class NodeConductor final : public Conductor {
     leads_by_order_ = election_.promoted();
     const auto [highest, last_used] = time_.high_water();
     const bool is_contested = !was_in_office && election_.may_be_a_second_majority(status());
-    uint32_t new_era = is_contested ? next_contested_era(highest, own_lot()) : next_elected_era(highest);
+    uint32_t new_era =
+        is_contested ? next_contested_era(highest, host_.wall_now(), own_lot()) : next_elected_era(highest);
     if (leads_by_order_) new_era = next_promoted_era(highest, member_index());
     const bool may_have_rival =
         leads_by_order_ || is_contested || (!was_in_office && may_be_led_by_order(era_before, next));

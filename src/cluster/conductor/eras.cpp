@@ -15,6 +15,16 @@ constexpr bool is_contested_era(uint32_t era) { return era % kEraStride == kEraS
 constexpr bool is_in_lot(uint32_t era, Lot lot) { return era / kEraStride % kLots == lot.own; }
 static_assert(kFirstFreshEra % kEraStride != 0 && !is_contested_era(kFirstFreshEra));
 
+uint32_t second_of(WallTime now) { return static_cast<uint32_t>(now.time_since_epoch() / 1s); }
+
+uint32_t draw(bool (*is_of_its_kind)(uint32_t), uint32_t highest_known, WallTime now, Lot lot) {
+  uint32_t era = highest_known + 1;
+  while (!is_of_its_kind(era) || !is_in_lot(era, lot)) ++era;
+  era += (second_of(now) + lot.shift) % kSecondsApart * kLots * kEraStride;
+  const bool looks_the_same = instant_in_era({}, era) == instant_in_era({}, highest_known);
+  return looks_the_same ? era + kLots * kEraStride : era;
+}
+
 }  // namespace
 
 bool is_promoted_era(uint32_t era) { return era % kEraStride == 0; }
@@ -32,20 +42,13 @@ Lot Lot::of(size_t seat, size_t seats, Holding holding) {
           holding.turn == 0 ? 0 : static_cast<uint32_t>(holding.holder % kSecondsApart)};
 }
 
-uint32_t next_contested_era(uint32_t highest_known, Lot lot) {
-  uint32_t era = highest_known + 1;
-  while (!is_contested_era(era) || !is_in_lot(era, lot)) ++era;
-  return era;
+uint32_t next_contested_era(uint32_t highest_known, WallTime now, Lot lot) {
+  return draw(is_contested_era, highest_known, now, lot);
 }
 
 uint32_t next_begun_era(uint32_t highest_known, WallTime now, Lot lot) {
-  const auto second = static_cast<uint32_t>(now.time_since_epoch() / 1s);
-  if (highest_known == 0) return 1 + (1 + second % kFirstEras) * kFirstEraStride;
-  uint32_t era = std::max(highest_known + 1, kFirstFreshEra);
-  while (!is_begun_afresh(era) || !is_in_lot(era, lot)) ++era;
-  era += (second + lot.shift) % kSecondsApart * kLots * kEraStride;
-  const bool looks_the_same = instant_in_era({}, era) == instant_in_era({}, highest_known);
-  return looks_the_same ? era + kLots * kEraStride : era;
+  if (highest_known == 0) return 1 + (1 + second_of(now) % kFirstEras) * kFirstEraStride;
+  return draw(is_begun_afresh, highest_known, now, lot);
 }
 
 uint32_t next_promoted_era(uint32_t highest_known, size_t member) {

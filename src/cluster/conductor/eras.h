@@ -18,11 +18,11 @@ struct Lot {
   static Lot of(size_t seat, size_t seats, Holding holding);
 };
 
+// An era that these nodes have forgotten may have begun from the same `highest_known`, and its frames may yet turn up.
+// So both of these numbers also count the seconds of the day.
 // For a branch of the present line, if a second majority may be going on with that line.
-uint32_t next_contested_era(uint32_t highest_known, Lot lot);
-// For a time that starts afresh. An era that every node has forgotten may have begun from the same `highest_known`, and
-// its frames may yet turn up, so the number also counts the seconds of the day.
-uint32_t next_begun_era(uint32_t highest_known, WallTime now, Lot lot);
+uint32_t next_contested_era(uint32_t highest_known, WallTime now, Lot lot);
+uint32_t next_begun_era(uint32_t highest_known, WallTime now, Lot lot);  // for a time that starts afresh
 // No other member, elected or promoted, can choose this number.
 uint32_t next_promoted_era(uint32_t highest_known, size_t member);
 
