@@ -62,3 +62,25 @@ Seven parts that test disks had their rings on disk, and the rest in memory. No 
 | `spool` | `finish` exited with an error, and was right: an agent was killed with two unacknowledged frames that had waited 1.04 s. |
 | `load` | Six frames at the end of a stall were handed over up to 217 ms late. The record cannot tell a slow agent from a slow Python encoder. |
 | `churn` | The suite's mistake, which is not yet mended. All 24 "lost" frames were unacknowledged, and sent within 21 ms of a kill. `ledger.py` counts them as spooled at that machine's next kill, and should look only at the first. |
+
+## Buildings, a rack with a network, and late references
+
+Three more parts came later. Each ran once on four reserved cores of a busy machine, and once more with a fault planted in the product or its setup.
+
+| Part | As it is | The planted fault | What the suite then said |
+| --- | --- | --- | --- |
+| `plant` | Holds. No freeze passed 10.3 ms, and recorders paused for 724 ms at most. | No node has a second address. | 15,402 timely frames were withheld. |
+| `buildings` | Holds, with 50,597 frames in both buildings. | The third place's node is no arbiter. | 41,879 frames were on it. |
+| `hiccups` | Holds, in 902 checks of late references. | The gateway waits 20 ms for one, and not 200. | 45 frames were not given. |
+
+A pair of routers is not covered. A router needs real H.264, and its readers need SRT, which the suite's clients do not speak. `tests/page/test_router_pair.py` covers it.
+
+| The suite's mistake | Change |
+| --- | --- |
+| `churn` owed a frame of any later agent that was killed. | Only the first death after a frame counts. Seed 772564 no longer names a lost frame. |
+| `buildings` first took each acknowledgement as proof that a frame was timely. A building that is cut off saves on two of its own nodes, where no output can reach. | Those prove nothing, until 2 s after the line is back. With no such allowance, one output lacked one frame that was acknowledged 70 ms after. |
+| A host behind a line was cut only at the line's far end, so its neighbours heard a relay's power loss as a reset. | It is cut at its own router. |
+| `majority` called `missed` false for a frame that left its encoder 7 ms before everything lost power. | A fault within 100 ms of the sending counts. |
+| `standby` judged a hole only from a GOP after its camera was added, so it seemed to begin with no fault. | A camera that has begun is judged from its first picture. |
+
+Three parts of about twenty found the same real miss, at 120 fps: frames that were written on time were suspected of following a drop. The suite's encoders could state `pts_is_a_clock`, which should hide it, so they still do not.

@@ -15,7 +15,7 @@ Exposure = list[Frame]
 
 
 def exposures_of(view: View) -> list[list[Exposure]]:
-    """Those of each subscription to such a camera, in order, but for the time that it may take to begin."""
+    """Those of each subscription to such a camera, in order."""
     cameras: dict[str, dict[int, Exposure]] = defaultdict(lambda: defaultdict(list))
     for _gop, inside in view.gops_of_any_source:
         for frame in inside if inside[0].camera.paired else []:
@@ -25,7 +25,7 @@ def exposures_of(view: View) -> list[list[Exposure]]:
             del by_capture[last]
     subscribed = [[frames for _capture, frames in sorted(cameras[camera].items())
                    if start + BEGINS_AFTER <= frames[0].instant < end] for camera, start, end in view.subscriptions()]
-    return [exposures[exposures[0][0].camera.gop:] for exposures in subscribed if exposures]
+    return [exposures for exposures in subscribed if exposures]
 
 
 def source_failed(ledger: Ledger, frame: Frame) -> bool:
@@ -61,6 +61,8 @@ def check_standby(ledger: Ledger, view: View, excuses: Excuses, verdict: Verdict
             superseded = [frame for frame in frames for gap in view.gaps_naming(frame) if gap.reason == "superseded"]
             if len(superseded) > 1:
                 verdict.expect("true reasons", False, view.output.name, "calls both superseded:", *frames)
-        for count, stretch in itertools.groupby(exposures, given):
+        gop = exposures[0][0].camera.gop  # It may take that long to begin.
+        begun = next((place for place, frames in enumerate(exposures[:gop]) if given(frames)), gop)
+        for count, stretch in itertools.groupby(exposures[begun:], given):
             if not count:
                 check_hole(ledger, view, list(stretch), excuses, verdict)

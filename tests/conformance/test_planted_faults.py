@@ -692,6 +692,12 @@ class PlantedFaults(unittest.TestCase):
         self.fault("cut", "m", 2.11, 6)
         self.expect()
 
+    def test_a_hole_soon_after_a_camera_was_added_is_judged_from_its_start(self) -> None:
+        self.change_to_standby(7, 20)
+        self.expect("standby")
+        self.fault("kill", "m", 0.1, 6)
+        self.expect()
+
     def test_a_standby_that_takes_over_late(self) -> None:
         self.change_to_standby(100, 120)
         self.fault("cut", "m", 2.11, 6)
