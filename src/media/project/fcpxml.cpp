@@ -77,7 +77,7 @@ class Writer {
   static std::string counting_of(FrameRate rate) { return drops_frames(rate) ? "DF" : "NDF"; }
   std::string place(Flicks at) const { return seconds(project_.timecode + at); }
 
-  std::string write_format(FrameRate rate, int width, int height, const Scan& scan) {
+  std::string write_format(FrameRate rate, int width, int height, const Scanning& scan) {
     const auto [format, is_new] = formats_.try_emplace({rate.frames, rate.seconds, width, height, scan},
                                                        fmt::format("format{}", formats_.size() + 1));
     Attributes attributes{{"id", format->second}, {"frameDuration", seconds(rate.seconds, rate.frames)}};
@@ -87,8 +87,9 @@ class Writer {
       attributes.emplace_back("paspH", std::to_string(scan.pixel_width));
       attributes.emplace_back("paspV", std::to_string(scan.pixel_height));
     }
-    if (scan.fields != Scan::Fields::progressive)
-      attributes.emplace_back("fieldOrder", scan.fields == Scan::Fields::upper_first ? "upper first" : "lower first");
+    if (scan.fields != Scanning::Fields::progressive)
+      attributes.emplace_back("fieldOrder",
+                              scan.fields == Scanning::Fields::upper_first ? "upper first" : "lower first");
     if (is_new) leaf("format", attributes);
     return format->second;
   }
@@ -178,7 +179,7 @@ class Writer {
   const Project& project_;
   std::string text_ = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<!DOCTYPE fcpxml>\n";
   std::vector<std::string_view> open_;
-  std::map<std::tuple<uint32_t, uint32_t, int, int, Scan>, std::string> formats_;
+  std::map<std::tuple<uint32_t, uint32_t, int, int, Scanning>, std::string> formats_;
 };
 
 }  // namespace

@@ -17,13 +17,13 @@ using Flicks = std::chrono::duration<int64_t, std::ratio<1, 705'600'000>>;
 Flicks flicks_of(int64_t frames, FrameRate rate);
 
 // What an editor cannot tell from a picture's size.
-struct Scan {
+struct Scanning {
   enum class Fields : uint8_t { progressive, upper_first, lower_first };
 
   int pixel_width = 1;
   int pixel_height = 1;
   Fields fields = Fields::progressive;
-  auto operator<=>(const Scan&) const = default;
+  auto operator<=>(const Scanning&) const = default;
 };
 
 // One file.
@@ -41,7 +41,7 @@ struct Footage {
   Flicks length{};
   int width = 0;  // zero if it has only sound
   int height = 0;
-  Scan scan;
+  Scanning scan;
   int sound_tracks = 0;
   int sound_channels = 0;
   int sample_rate = 0;
@@ -88,7 +88,7 @@ struct Project {
   FrameRate rate;
   int width = 0;
   int height = 0;
-  Scan scan;
+  Scanning scan;
   Flicks timecode{};
   Flicks length{};
   std::vector<Footage> footage;

@@ -44,8 +44,8 @@ FrameRate rate_of(AVStream& pictures, AVRational counted) {
 }
 
 // Only the first picture's own header tells of its fields.
-Scan scan_of(AVFormatContext& movie, const AVStream& pictures) {
-  Scan scan;
+Scanning scan_of(AVFormatContext& movie, const AVStream& pictures) {
+  Scanning scan;
   if (const AVRational shape = pictures.sample_aspect_ratio; shape.num > 0 && shape.den > 0)
     std::tie(scan.pixel_width, scan.pixel_height) = std::tie(shape.num, shape.den);
   const std::unique_ptr<AVCodecParserContext, decltype(&av_parser_close)> parser(
@@ -61,8 +61,8 @@ Scan scan_of(AVFormatContext& movie, const AVStream& pictures) {
   uint8_t* frame = nullptr;
   int size = 0;
   av_parser_parse2(parser.get(), codec.get(), &frame, &size, packet->data, packet->size, 0, 0, 0);
-  if (parser->field_order == AV_FIELD_TT) scan.fields = Scan::Fields::upper_first;
-  if (parser->field_order == AV_FIELD_BB) scan.fields = Scan::Fields::lower_first;
+  if (parser->field_order == AV_FIELD_TT) scan.fields = Scanning::Fields::upper_first;
+  if (parser->field_order == AV_FIELD_BB) scan.fields = Scanning::Fields::lower_first;
   return scan;
 }
 

@@ -30,8 +30,8 @@ class CameraRuns {
   std::list<Lane>& lanes() { return lanes_; }
   const std::list<Lane>& lanes() const { return lanes_; }
   const std::map<RunId, RunPlace>& remembered() const { return remembered_; }
-  MisdatedRuns& misdated() { return misdated_; }
-  const MisdatedRuns& misdated() const { return misdated_; }
+  OwedMisdatedRuns& misdated() { return misdated_; }
+  const OwedMisdatedRuns& misdated() const { return misdated_; }
   ClusterTime rivals_listed_through() const { return rivals_listed_through_; }  // if it has several sources
   Patience::Mark backlog_moved() const { return backlog_moved_; }
 
@@ -56,7 +56,7 @@ class CameraRuns {
   std::map<RunId, RunPlace> remembered_;  // runs that are finished, or that an earlier subscription had
   ClusterTime forgotten_before_{};        // finished runs that ended before this are no longer remembered
   std::vector<RunId> passed_over_;        // by their manifests they could be owed, but they are not
-  MisdatedRuns misdated_;
+  OwedMisdatedRuns misdated_;
   ForgottenRuns forgotten_;
   ClusterTime listed_through_{};  // it has heard of each run from before this, or has given a gap for them
   ClusterTime rivals_listed_through_ = ClusterTime::max();

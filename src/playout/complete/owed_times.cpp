@@ -71,7 +71,7 @@ bool OwedTimes::may_bring_frames_from_before_the_drop(const Lane& lane) const {
 // A window that cannot be accounted for stays until the output closes. A gap to the end of the run would settle it, but
 // would also name frames that a later subscription releases.
 void OwedTimes::retire(std::list<Lane>& lanes, ClusterTime runs_known_through, ClusterTime covered_through,
-                       const MisdatedRuns& misdated) {
+                       const OwedMisdatedRuns& misdated) {
   if (std::exchange(dropped_by_era_, rules_.present_era) != rules_.present_era) dropped_by_ = rules_.now;
   while (!owes_nothing() && !windows_.front().open()) {
     const ClusterTime to = windows_.front().to;
@@ -111,7 +111,7 @@ bool OwedTimes::is_of_another_era(const EntryHeader& header) const {
   return header.era < rules_.subscribing_era || is_of_a_newer_era(header);
 }
 
-OwedTimes::Claim OwedTimes::claim_on(const Lane& lane, const MisdatedRuns& misdated) const {
+OwedTimes::Claim OwedTimes::claim_on(const Lane& lane, const OwedMisdatedRuns& misdated) const {
   const Step& step = lane.supply.steps().front();
   const EntryHeader* header = nearest_header(step);
   if (step.end_seq <= lane.place.named_before || (step.entry != nullptr && header->kind == EntryKind::end))

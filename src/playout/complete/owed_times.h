@@ -3,7 +3,7 @@
 #include <list>
 
 #include "playout/complete/lane.h"
-#include "playout/complete/misdated_runs.h"
+#include "playout/complete/owed_misdated_runs.h"
 
 namespace framealign {
 
@@ -21,7 +21,7 @@ class OwedTimes {
   bool unsubscribe();  // true if that takes back a subscription that was never announced
   void drop_at(const Group& group);
   void retire(std::list<Lane>& lanes, ClusterTime runs_known_through, ClusterTime covered_through,
-              const MisdatedRuns& misdated);
+              const OwedMisdatedRuns& misdated);
   void clear();
 
   const std::vector<Window>& windows() const { return windows_; }
@@ -30,7 +30,7 @@ class OwedTimes {
   bool is_announced() const { return announced_; }
   bool wants_drop() const { return drop_wanted_; }
 
-  Claim claim_on(const Lane& lane, const MisdatedRuns& misdated) const;  // its next step
+  Claim claim_on(const Lane& lane, const OwedMisdatedRuns& misdated) const;  // its next step
   bool is_of_a_newer_era(const EntryHeader& header) const;
   bool is_of_another_era(const EntryHeader& header) const;
 

@@ -10,7 +10,7 @@
 namespace framealign {
 
 // The runs that one camera's subscription is owed, though another era has put their times before its start.
-class MisdatedRuns {
+class OwedMisdatedRuns {
  public:
   void note_present(uint32_t era, ClusterTime start) {
     if (present_era_ != 0 && present_era_ != era) std::tie(former_era_, start_then_) = std::tie(present_era_, start);
