@@ -38,3 +38,7 @@ Those frames were still called `measured`, which claims a stamp from before the 
 
 The rule is the same throughout a take, since an encoder that becomes quicker can hide a drop anywhere. A counted frame is `measured` only if an anchor has reached it, or if it is too young to follow a drop. So `measured` now needs no assumption about drops, and both twins check that.
 The groups of such a drop are still wrong. A key with a fair-play delay counts from the agent for these frames, which is the safe side.
+
+## Why it is still a known issue
+We weighed it again. It meets three of the four terms for an assumption: there are twins, the label is true, and it was checked. The default is not safe, and a safe one must hold every counted frame until the next anchor.
+That adds up to a second to every encoder that follows the last release's manual. Doubting only a take's last frames would not empty the row, and would cost healthy takes their ends. So the row stays, and both twins now have a test that is expected to fail.

@@ -203,6 +203,21 @@ void add_losses_of_one_rack_in_two(const RunInfo& run, Spans& leaderless) {
   }
 }
 
+// Seats that lost their disks together vote only once every node is up, so a new era may begin as late as that.
+void allow_for_a_late_election(const RunInfo& run, const SpansByNode& down, const Spans& shaken, Spans& unsettled) {
+  for (const Span& outage : shaken.all()) {
+    const auto loses_a_disk = [&](const EventInfo& info) {
+      return info.event.target.kind == TargetKind::node && info.event.disk != DiskFate::kept &&
+             info.from >= outage.from && info.from <= outage.until;
+    };
+    if (std::ranges::count_if(run.events, loses_a_disk) < 2) continue;
+    for (const auto& [node, spans] : down) {
+      const std::optional<Span> away = spans.last_overlap({outage.until, outage.until});
+      if (away && away->until != kNever) unsettled.add({away->until - kNodeRecovery, away->until + kBeatRecovery});
+    }
+  }
+}
+
 // One node's fault can leave no conductor if there is a single seat, or if it began with too few members to fill them.
 Spans without_a_majority(const RunInfo& run, const SpansByNode& down) {
   const uint32_t seats = seats_for(run.nodes);
@@ -477,6 +492,7 @@ void Faults::rebuild_cluster() {
   cluster_.crowded = too_many(disturbed, fragile, 0s);
   const Spans shaken = too_many(down, fragile, 0s);
   for (const Span& span : shaken.all()) cluster_.unsettled.add({span.from, later_by(span.until, kBeatRecovery)});
+  allow_for_a_late_election(run_, down, shaken, cluster_.unsettled);
   allow_for_resuming(unready, shaken, cluster_.trouble);
   cluster_.cannot_save = too_many(not_saving, fragile, kClusterRecovery);
   if (run_.has_buildings) BuildingDisks(run_).add_waits_to(cluster_.cannot_save);
@@ -611,7 +627,7 @@ bool Faults::family_was_away(uint32_t camera, Span since) const {
   for (uint32_t other = 0; other < run_.cameras.size(); ++other) {
     const double octaves =
         std::log2(to_seconds(run_.cameras[other].rate.period()) / to_seconds(run_.cameras[camera].rate.period()));
-    const bool shares_its_beat = std::abs(std::remainder(octaves, 1)) < 1e-4;
+    const bool shares_its_beat = std::abs(std::remainder(octaves, 1)) < 1e-4 && !run_.cameras[other].declared_free;
     if (shares_its_beat && !covers(cameras_[other].silences) && !covers(machines_[run_.cameras[other].machine].trouble))
       return false;
   }

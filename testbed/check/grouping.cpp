@@ -34,13 +34,14 @@ void GroupingJudge::on_frame(const OutputBatch& group, const Ledger& ledger, con
 }
 
 // Four windows hold every interval of a period only if they overlap by an interval's width. The product's word for that
-// width counts only where the scenario explains it.
+// width counts only where the scenario explains it, as the line between two buildings does.
 bool GroupingJudge::is_too_loose_for_four_windows(const CameraInfo& camera, Span span, Duration stated_bound,
                                                   Duration unknown_drift) const {
   const Duration widest =
       kHalfWindow - kTickRounding - period_of(camera.rate) / static_cast<int64_t>(2 * kGroupsPerPeriod);
-  return stated_bound > widest && (camera.round_trip / 2 + kMostAllowances + unknown_drift > widest ||
-                                   findings_.faults.cluster().narrow_node.overlaps(span));
+  return stated_bound > widest &&
+         (findings_.run.has_buildings || camera.round_trip / 2 + kMostAllowances + unknown_drift > widest ||
+          findings_.faults.cluster().narrow_node.overlaps(span));
 }
 
 void GroupingJudge::check_together(const OutputBatch& group, const Ledger& ledger, const Fact& fact, bool locked) {

@@ -363,6 +363,24 @@ TEST_F(WrongStamps, ADropBeforeTheVeryLastFrameLooksLikeAHiccup) {
   set_aside_declared_frames(320, 321);
 }
 
+// The known issue: both twins above misplace frames.
+TEST_F(WrongStamps, DISABLED_DropsThatMakeUpForASlowFirstFrameMisplaceNoFrame) {
+  pause = 3 * camera.rate.period();
+  anchors_the_jump = false;
+  jump_at = 1;
+  handed_over = [this](int frame) { return captured(frame) + buffering + (frame == 0 ? pause : 0ns); };
+  play(800);
+  EXPECT_EQ(aligned_from(420), 380U);
+}
+
+TEST_F(WrongStamps, DISABLED_ADropBeforeTheVeryLastFrameMisplacesNoFrame) {
+  pause = camera.rate.period();
+  anchors_the_jump = false;
+  closes = true;
+  play(jump_at + 1);
+  EXPECT_GE(aligned_from(0), 320U);
+}
+
 TEST_F(WrongStamps, AFrameThatIsTooYoungToFollowADropIsMeasured) {
   buffering = 10ms;
   play(200);

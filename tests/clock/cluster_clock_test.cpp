@@ -108,6 +108,24 @@ TEST_F(Clocks, LocksOnTheFirstAnswerAndThenProbesSlowly) {
   EXPECT_NEAR(clock->report().drift_ppm, 390, 2);
 }
 
+TEST_F(Clocks, SlowFirstAnswersTimeNoFrame) {
+  world.run_for(1s);
+  const MachineTime captured = process.now();
+  const ClusterTime exposed = truth();
+  world.run_for(400ms);
+  machine.up.congestion = {.floor = 3ms};
+  start();
+  world.run_for(100ms);
+  EXPECT_FALSE(certified());
+  EXPECT_TRUE(clock->expects_lock());
+  machine.up.congestion = {};
+  world.run_for(150ms);
+  const ClockReading reading = clock->at(captured).value();
+  EXPECT_TRUE(reading.certified);
+  EXPECT_LT(to_ms(abs(reading.estimate - exposed)), 0.5);
+  EXPECT_LT(to_ms(reading.bound), 1.5);
+}
+
 TEST_F(Clocks, SaysSoWhileOnlyOneNodeAnswers) {
   start();
   const size_t first_cut = machine.cut_off_from(nodes[1].computer);
@@ -592,7 +610,7 @@ TEST_F(Clocks, AQueueBeforeTheFirstAnswerDoesNotTiltTheRate) {
   machine.up.delay = machine.down.delay = 700us;
   machine.up.congestion.floor = 500us;
   start();
-  ASSERT_TRUE(world.run_until([&] { return certified(); }, 1s));
+  ASSERT_TRUE(world.run_until([&] { return clock->at(process.now()).has_value(); }, 1s));
   machine.up.congestion = {};
   world.run_for(4500ms);
   EXPECT_NEAR(clock->report().drift_ppm, 390, 15);

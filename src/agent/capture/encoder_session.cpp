@@ -288,8 +288,8 @@ bool EncoderSession::expects_beat(const ClockReading& reading, MachineTime now) 
   return context_.view.era != reading.era || !has_beat(context_.view, camera_.rate);
 }
 
-// So would it for the first cameras of a rate, and a dormant beat is no better. A cluster with no conductor may fit
-// none, so only a take's start waits.
+// So would it for the first cameras of a rate, and a beat that is dormant or runs free is no better. A cluster with no
+// conductor may fit none, so only a take's start waits.
 bool EncoderSession::awaits_first_beat(const RawFrame& frame, MachineTime now) const {
   if (!open_ || camera_.genlock == Genlock::free_running || frame.doubted || frame.basis == Basis::assumed)
     return false;

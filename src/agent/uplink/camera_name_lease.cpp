@@ -215,8 +215,10 @@ bool CameraNameLease::all_agree(MachineTime now) const {
       continue;
     }
     // One that has said nothing in twice its round trip may have just died, and the camera's first frames are waiting.
+    // One that has just started knows no more, and a rival that only it hears could save nothing.
+    const bool has_a_doubt = standing.verdict && namesake_since_;
     const Duration answer_within = std::min(kAnswerWithin + 2 * standing.store->least_round_trip(), kWaitForOthers);
-    worth_waiting = std::max(worth_waiting, standing.verdict ? kWaitForOthers : answer_within);
+    worth_waiting = std::max(worth_waiting, has_a_doubt ? kWaitForOthers : answer_within);
   }
   return first_to_grant != nullptr && now - *first_grant_ >= (two_have_granted ? worth_waiting : kWaitForOthers);
 }

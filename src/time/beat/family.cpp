@@ -150,6 +150,12 @@ Family::Cameras Family::cameras() const {
   return cameras;
 }
 
+bool Family::all_run_free() const {
+  return std::ranges::all_of(tracks_ | std::views::values, [](const PhaseFit& track) {
+    return track.latest().phase.genlock == Genlock::free_running;
+  });
+}
+
 bool Family::is_overdue(ClusterTime now) const { return !settling_ && now - first_heard_ >= kLongestRipening; }
 
 bool Family::could_settle(ClusterTime now) const {
@@ -208,6 +214,9 @@ bool Family::awaits_party(const GenlockClassifier& crowd, const Camera& best, do
 
 std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* published, Genlock basis, ClusterTime now) {
   if (now - first_heard_ < kFirstWait) return std::nullopt;
+  // A new conductor may hear the free-running cameras first.
+  const bool was_led = published != nullptr && basis != Genlock::free_running;
+  if (was_led && crowd.all_run_free() && now - first_heard_ < kSilence) return std::nullopt;
   if (!settled_) followed_.reset();
   const bool inherits = !settled_ && published != nullptr && is_settled(*published);
   if (inherits) {

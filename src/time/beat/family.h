@@ -24,6 +24,7 @@ class Family {
   void forget_the_silent(ClusterTime now);
   bool empty() const { return tracks_.empty(); }
   Cameras cameras() const;
+  bool all_run_free() const;  // by declaration
   // Timecodes give the beat only while no anchored camera does. An earlier conductor may have known of one.
   void inherit(const Sharing& published);
 

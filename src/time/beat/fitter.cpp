@@ -69,19 +69,28 @@ size_t places_through_last_declared(const View& view) {
                              view.beats.begin());
 }
 
-bool is_established(const View& view, uint64_t family, ClusterTime now) {
+bool must_wake(const View& view, uint64_t family, bool all_run_free, ClusterTime now) {
+  return awaits_waking(view, family, now) && (!all_run_free || is_dormant(sharing_at(view, family, now)));
+}
+
+bool is_established(const View& view, uint64_t family, bool all_run_free, ClusterTime now) {
   const Beat* beat = find_beat(view, family);
-  return beat != nullptr && is_settled(*beat) && !awaits_waking(view, family, now);
+  return beat != nullptr && is_settled(*beat) && !must_wake(view, family, all_run_free, now);
 }
 
 // Brings one party's beat and its sharing into line with its fit. Returns when the beat moves, if it does.
-std::optional<ClusterTime> revise_party(View& view, const Party& party, ClusterTime now) {
+std::optional<ClusterTime> revise_party(View& view, const Party& party, bool others_are_awake, ClusterTime now) {
+  Beat& beat = *party.beat;
   const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
   const Leader* followed = leader ? &*leader : nullptr;
-  if (awaits_waking(view, party.fit.family, now)) wake_beat(view, *party.beat, party.fit, followed, now);
-  revise_sharing(view, party.fit, is_settled(*party.beat), now);
+  const bool is_waking = must_wake(view, beat.family, party.fit.runs_free(), now);
+  if (is_waking) wake_beat(beat, party.fit, followed, now);
+  const bool reaches_back = is_waking || beat.segments.empty();
+  if (!reaches_back) revise_sharing(view, party.fit, is_settled(beat), now);
+  const auto moves_at = revise_beat(beat, party.fit, followed, now);
+  if (reaches_back) begin_sharing(view, beat, party.fit, others_are_awake, now);
   revise_most_allowance(view, party.fit);
-  return revise_beat(*party.beat, party.fit, followed, now);
+  return moves_at;
 }
 
 }  // namespace
@@ -140,7 +149,7 @@ std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
     const auto published = std::ranges::find(beats, id, &Beat::family);
     const bool is_new = published == beats.end();
     const GenlockClassifier crowd(cameras[id].candidates, cameras[id].free, strangers);
-    const Beat* guide = is_new || awaits_waking(view, id, now) ? nullptr : &*published;
+    const Beat* guide = is_new || must_wake(view, id, crowd.all_run_free(), now) ? nullptr : &*published;
     const auto fit = family.fit(crowd, guide, sharing_at(view, id, ClusterTime::max()).basis, now);
     if (!fit || (is_new && !make_room(beats, now))) continue;
     if (is_new) beats.push_back({.family = id});
@@ -168,7 +177,9 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
     started_ = now;
     fixed_places_ = places_through_last_declared(view);
   }
-  const auto awaits_beat = [&](const auto& entry) { return !is_established(view, entry.first, now); };
+  const auto awaits_beat = [&](const auto& entry) {
+    return !is_established(view, entry.first, entry.second.all_run_free(), now);
+  };
   const bool starting = std::ranges::any_of(families_, awaits_beat);
   if (!starting) expecting_more_until_ = {};
   if (now - last_fit_ < (starting ? kFirstFitInterval : kFitInterval)) return;
@@ -180,7 +191,7 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   std::vector<Party> parties;
   for (Beat& beat : beats) {
     if (const auto fit = fits.find(beat.family); fit != fits.end())
-      parties.push_back({&beat, fit->second, is_established(view, beat.family, now)});
+      parties.push_back({&beat, fit->second, is_established(view, beat.family, fit->second.runs_free(), now)});
   }
   houses_.join(parties, now);
   // Long paths blur a party's phases, but not the rate that it shares with another.
@@ -189,8 +200,11 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   }
   // Handovers need that much of the room, or may.
   for (Party& party : parties) party.fit.spare_in_house -= std::max(allowance, out_of_touch_allowance_of(view));
+  const bool some_are_awake = std::ranges::any_of(beats, [&](const Beat& beat) {
+    return !beat.segments.empty() && sharing_at(view, beat.family, now).basis != Genlock::free_running;
+  });
   for (const Party& party : parties) {
-    const auto moves_at = revise_party(view, party, now);
+    const auto moves_at = revise_party(view, party, some_are_awake, now);
     for (const Beat& other : beats) {
       if (moves_at && !fits.contains(other.family)) doubt_beat_left_behind(view, other.family, *moves_at);
     }

@@ -199,7 +199,12 @@ const Camera& GenlockClassifier::closest_to(const Camera& head) const {
 
 Fit GenlockClassifier::party_of(const Camera& head) const {
   Fit fit = fit_party(head, cameras_, {is_declared_party(head), !strangers_.empty()});
-  if (!free_.empty()) fit.earliest = fit.latest = 0ns;
+  // No room at all would mark a lone camera as chance, though the others' declarations speak for it.
+  const Duration room_beside_free = fit.credible || all_run_free() ? 0ns : kLeastRoom;
+  if (!free_.empty()) {
+    fit.earliest = std::max(fit.earliest, -room_beside_free);
+    fit.latest = std::min(fit.latest, room_beside_free);
+  }
   for (const Camera& camera : free_) fit.leave_room_for_outsider(camera);
   if (all_run_free()) {
     fit.basis = Genlock::free_running;

@@ -42,6 +42,7 @@ struct Fit {
   bool someone_missing = false;  // a camera fell silent lately, so its agent may be cut off
 
   int64_t doubt_grade() const { return path_doubt / 200us; }  // so that noise does not decide between equals
+  bool runs_free() const { return basis == Genlock::free_running; }
   bool can_move() const { return earliest < latest; }
   void leave_room_for_outsider(const Camera& camera);
 };

@@ -297,23 +297,22 @@ void revise_dormancy(View& view, const Beat& beat, bool is_heard, ClusterTime no
   }
 }
 
-void wake_beat(View& view, Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
-  const ClusterTime waited_since = now - kOldestWaitingFrame;
+// Cameras that return from a cut have not waited, so ticks that still serve stay where they are.
+void wake_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now) {
   const Duration error = error_of(beat, fit, now);
   const bool is_apart =
       leader != nullptr && std::chrono::abs(error - error_of(leader->beat, leader->fit, now)) > kSharingReach;
-  // Cameras that return from a cut have not waited, so ticks that still serve stay where they are.
-  if (is_apart || std::chrono::abs(error) > tolerance_of(fit)) {
-    beat.segments.back().settled = false;  // so it need not glide
-    replan(beat, fit, leader, waited_since);
-  }
-  const bool others_are_awake = std::ranges::any_of(view.beats, [&](const Beat& other) {
-    return sharing_at(view, other.family, now).basis != Genlock::free_running;
-  });
-  const Sharing dormant = sharing_at(view, beat.family, now);
-  const Sharing awake = sharing_for(fit, dormant, false);
-  replace_sharing(view, others_are_awake ? as_dormant(awake) : awake, std::max(waited_since, dormant.start));
-  if (others_are_awake) replace_sharing(view, awake, between_ticks(beat, now + kFirstNotice));
+  if (!is_apart && std::chrono::abs(error) <= tolerance_of(fit)) return;
+  beat.segments.back().settled = false;  // so it need not glide
+  replan(beat, fit, leader, now - kOldestWaitingFrame);
+}
+
+void begin_sharing(View& view, const Beat& beat, const Fit& fit, bool others_are_awake, ClusterTime now) {
+  const Sharing last = sharing_at(view, beat.family, now);
+  const Sharing awake = sharing_for(fit, last, false);
+  const bool must_give_notice = others_are_awake && awake.basis != Genlock::free_running;
+  replace_sharing(view, must_give_notice ? as_dormant(awake) : awake, std::max(now - kOldestWaitingFrame, last.start));
+  if (must_give_notice) replace_sharing(view, awake, between_ticks(beat, now + kFirstNotice));
 }
 
 void revise_order(std::vector<Beat>& beats, std::vector<Beat> wanted, ClusterTime now) {

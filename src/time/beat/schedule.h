@@ -21,7 +21,10 @@ std::optional<ClusterTime> revise_beat(Beat& beat, const Fit& fit, const Leader*
 // A genlocked beat whose cameras have all gone turns dormant, unless they return first.
 void revise_dormancy(View& view, const Beat& beat, bool is_heard, ClusterTime now);
 // Its cameras are back, and their frames wait for this.
-void wake_beat(View& view, Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
+void wake_beat(Beat& beat, const Fit& fit, const Leader* leader, ClusterTime now);
+// For a beat that is new or waking, and so reaches back. Other beats' frames may have left already, so it is dormant
+// until they can have heard of it.
+void begin_sharing(View& view, const Beat& beat, const Fit& fit, bool others_are_awake, ClusterTime now);
 // `wanted` has the same beats in any order.
 void revise_order(std::vector<Beat>& beats, std::vector<Beat> wanted, ClusterTime now);
 // A genlocked beat whose cameras are away cannot move with the others. It must still share their ticks on its return.

@@ -261,7 +261,8 @@ Sharing sharing_at(const View& view, uint64_t family, ClusterTime time) {
 }
 
 bool awaits_waking(const View& view, uint64_t family, ClusterTime now) {
-  return is_dormant(sharing_at(view, family, now)) && is_dormant(sharing_at(view, family, ClusterTime::max()));
+  return sharing_at(view, family, now).basis == Genlock::free_running &&
+         sharing_at(view, family, ClusterTime::max()).basis == Genlock::free_running;
 }
 
 ClusterTime shared_time(const View& view, const Beat& beat, const BeatSegment& segment, Step step) {

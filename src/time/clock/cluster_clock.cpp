@@ -26,6 +26,8 @@ constexpr Duration kLongestRoundTrip = 5s;
 constexpr Duration kLongestNodeBound = 1s;
 constexpr Duration kOverdue = 3s;
 constexpr Duration kSecondOpinion = 120ms;
+constexpr Duration kBetterAnswerWithin = 300ms;
+constexpr Duration kGoodFirstBound = 600us;
 constexpr Duration kAskForBendAgain = 90ms;  // several times before an agent stamps the cut's frames
 constexpr Duration kLockWithin = 15s;
 constexpr Duration kDistanceShowsWithin = 1s;
@@ -104,7 +106,7 @@ class ProbingClock final : public ClusterClock {
     ClockReading reading = timing::reading_of(estimate, lineage_.era, allowance);
     if (heeds_former_line()) reading = former_line_->sharpen(reading, allowance, time);
     if (former_) reading = former_->amend(reading, time);
-    reading.certified &= time > woke_;
+    reading.certified &= time > woke_ && !awaits_a_better_answer();
     reading.is_declared = rests_on_declaration();
     return reading;
   }
@@ -135,8 +137,8 @@ class ProbingClock final : public ClusterClock {
 
   bool expects_lock() const override {
     const MachineTime now = host_.now();
-    return (first_answer_ == MachineTime::min() || now < lock_expected_until_) && !is_certified(now) &&
-           !is_too_far_to_lock(now);
+    return (first_answer_ == MachineTime::min() || now < lock_expected_until_) &&
+           (!is_certified(now) || awaits_a_better_answer()) && !is_too_far_to_lock(now);
   }
 
   bool needs_quiet_link() const override {
@@ -193,6 +195,13 @@ class ProbingClock final : public ClusterClock {
 
  private:
   bool is_certified(MachineTime now) const { return estimator_ && !has_slept() && estimator_->at(now).certified; }
+
+  // An agent's first probes wait for its own start. Frames that were timed by those could miss their ticks.
+  bool awaits_a_better_answer() const {
+    const MachineTime now = host_.now();
+    const bool is_an_agent = !options_.coarse && options_.own_node.empty();
+    return is_an_agent && now < first_answer_ + kBetterAnswerWithin && estimator_->at(now).bound > kGoodFirstBound;
+  }
 
   bool is_too_far_to_lock(MachineTime now) const {
     return estimator_ && !options_.declared_asymmetry && !has_had_a_short_trip_ &&

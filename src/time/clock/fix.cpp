@@ -99,6 +99,10 @@ Fix::Value FixHistory::at(double moment) const {
     if (fix->withdrawn || fix->time > moment + kHindsightSeconds) break;
     consider(*fix);
   }
+  // The first answers may have been slow, and the moments before them are then better timed by those that followed.
+  for (auto fix = next; best.tight() && fix != past_.end() && fix->time < past_.front().time + kKeepEvery; ++fix) {
+    if (const Fix::Value value = fix->at(moment); value.tight() && value.bound < best.bound) best = value;
+  }
   // The next fix may have learned nothing, and its bound has then grown on the way there and on the way back.
   if (best.tight() && next != past_.begin()) {
     const Fix::Value then = std::prev(next)->at(moment);
