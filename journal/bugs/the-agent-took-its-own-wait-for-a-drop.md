@@ -19,3 +19,7 @@ Their freezes were 55 to 74 ms, where a bare timer woke up to 56 ms late.
 
 ## Cost
 None. We did not trace those cameras frame by frame, so their own jitter may have had a part.
+
+## Faster cameras
+At 120 fps, three quarters of a period is 6 ms, so even that wait of 10 ms passed for a drop. `scripts/conformance overlap` and `limits`, with seed 40417, lost a punctual encoder's last three or four frames that way.
+An agent now reads at once while such an encoder has over 66 fps. That costs it about a quarter more CPU, by [an earlier measurement](../when-input-may-not-gather.md). `WrongStamps.AFastEncoderThatDoesNotSay…` tests only that it asks to. A wait for a core can still pass for a drop.

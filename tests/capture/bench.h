@@ -168,6 +168,7 @@ class ScriptedEncoder {
   }
 
   bool connected = true;
+  bool is_read_promptly = false;
 
  private:
   struct AgentEnd final : Link {
@@ -176,6 +177,7 @@ class ScriptedEncoder {
     void send(uint8_t type, ByteView body, Bytes /*payload*/) override {
       encoder.heard_.emplace_back(type, std::vector(body.begin(), body.end()));
     }
+    void read_promptly() override { encoder.is_read_promptly = true; }
     size_t queued_bytes() const override { return 0; }
     const Identity& peer() const override { return identity; }
     std::string peer_address() const override { return "encoder"; }

@@ -45,6 +45,7 @@ class WrongStamps : public ::testing::Test {
       encoder.send(CloseCamera{0});
       host.run_until(host.now() + 100ms);
     }
+    was_read_promptly = encoder.is_read_promptly;
     intake.reset();  // it names any held frames to the encoder
   }
 
@@ -90,6 +91,7 @@ class WrongStamps : public ::testing::Test {
   int jump_at = 320;
   bool anchors_the_jump = true;
   bool says_when_it_left = false;
+  bool was_read_promptly = false;
   bool closes = false;  // with no last anchor
   Restart restart = Restart::never;
   std::map<uint64_t, int> frame_by_hash;
@@ -319,6 +321,17 @@ TEST_F(WrongStamps, AWaitInTheAgentsSocketIsNoSignOfADrop) {
   play(300);
   EXPECT_EQ(aligned_from(0), 300U);
   for (const EntryHeader& entry : std::span(logs.entries).first(300)) ASSERT_LT(entry.age_us, 100'000U);
+}
+
+TEST_F(WrongStamps, AFastEncoderThatDoesNotSayWhenAFrameLeftIsReadAtOnce) {
+  camera.rate = {120, 1};
+  play(1);
+  EXPECT_TRUE(was_read_promptly);
+}
+
+TEST_F(WrongStamps, OneOf60FpsNeedNotBe) {
+  play(1);
+  EXPECT_FALSE(was_read_promptly);
 }
 
 class Hiccup : public WrongStamps, public ::testing::WithParamInterface<int> {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kHelloWithin = 10s;
 constexpr Duration kStillAfter = 1s;
+constexpr Duration kLeastPeriodToGather = 15ms;  // even urgent input waits for 10 ms, which would pass for a drop
 constexpr size_t kMaxUnreadBytes = size_t{16} << 20;
 
 }  // namespace
@@ -119,7 +120,11 @@ Result<> EncoderLink::handle(const EncodedFrame& frame, Bytes& payload) {
     const MachineTime now = host_.now();
     slot->last_frame_at = now;
     // Only its arrival shows whether such a frame follows a drop, so input must not gather for long.
-    if (!slot->camera.pts_is_a_clock && frame.kept_since == MachineTime{}) link_->set_urgency({{now, now}});
+    if (!slot->camera.pts_is_a_clock && frame.kept_since == MachineTime{}) {
+      link_->set_urgency({{now, now}});
+      if (slot->camera.rate.period() < kLeastPeriodToGather && !std::exchange(reads_promptly_, true))
+        link_->read_promptly();
+    }
     slot->take->add_frame(frame, std::move(payload), now);
     slot->feed->pump(now);
   });

@@ -68,6 +68,7 @@ class EncoderLink final : public Link::Handler {
   std::map<uint32_t, Slot> slots_;
   std::map<std::string, RunId> last_runs_;  // of the cameras that it has closed
   FramesExpected expected_;
+  bool reads_promptly_ = false;
 };
 
 }  // namespace framealign
