@@ -131,7 +131,8 @@ class StoredShow(unittest.TestCase):
         self.assert_recording_is_whole(last)
         self.assert_cursor_goes_on_with_the_same_frames()
         self.assert_keys_are_as_they_were()
-        finished = self.cluster.run("finish", "--timeout", "30")
+        # The nodes may have died before they stored the witness's goodbye.
+        finished = self.cluster.run("finish", "--without", "witness", "--timeout", "30")
         self.assertEqual(finished.returncode, 0, finished.stdout)
 
 
