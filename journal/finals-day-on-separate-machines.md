@@ -105,3 +105,7 @@ A node's machine then computed on 0.68 cores, spent 1.65 in the kernel, waited 0
 | Kestrel, one frame after its encoders | 99.8% | 1.0 s | 0.8 |
 
 No node used its four cores. Each shed cameras when its loop was full, or when it had only fallen behind for a moment.
+
+## With cheaper links
+
+**The question.** In the simulator a node now sends a third to two thirds fewer packets for this shape, and a busy node no longer slows recorders. Do recorders keep up on separate machines, and do live outputs hold? One machine cannot say, since its loopback makes a packet several times cheaper than it is between guests. The cluster is the same as before.
