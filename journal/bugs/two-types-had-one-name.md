@@ -10,4 +10,4 @@ The optimized program did contain one `~MisdatedRuns`, so a compiler that chose 
 
 **Test.** `Layers.test_no_two_types_have_one_name` scans the source, and failed for both pairs. GCC's `-Wodr` needs link-time optimization of the whole program, so it was not used.
 
-**A wrong guess.** The first symptom was only a camera that never became aligned, and we suspected the test machine. The agent's crash was in its log, which the test's summary had left out.
+**A wrong guess.** The first symptom was only a camera that never became aligned, and we suspected the test machine. The agent's crash was in its log, which the test's summary had left out. [An earlier try](../a-manual-for-a-crew.md#old-data) had met the same abort, and worked around it without tracing it.
