@@ -6,6 +6,7 @@ import unittest
 from cluster import PATIENCE, Cluster, throughout, wait_until
 
 DAY = 86400
+BEGUN = "cluster_has begun"
 
 
 class Venue(Cluster):
@@ -70,7 +71,16 @@ class FoundingTest(unittest.TestCase):
 
     def test_a_node_uses_up_the_permit_in_its_own_key(self) -> None:
         with Venue() as cluster:
-            wait_until(lambda: "cluster_has begun" in (cluster.folder / "node1/node.key").read_text(), "it is used up")
+            wait_until(lambda: BEGUN in (cluster.folder / "node1/node.key").read_text(), "it is used up")
+
+    def test_a_key_for_an_added_node_withdraws_it_from_the_engineers_folder(self) -> None:
+        with Venue() as cluster:
+            keys = cluster.folder / "keys"
+            for file in [*keys.glob("node*.key"), keys / "records/cluster.made"]:  # As if `status` had not run.
+                file.write_text(file.read_text().replace(BEGUN, ""))
+            cluster.run("key", "issue", "added", "--role", "node").check_returncode()
+            self.assertIn(BEGUN, (keys / "added.key").read_text())
+            self.assertIn(BEGUN, (keys / "node-node1.key").read_text())
 
 
 if __name__ == "__main__":
