@@ -65,6 +65,7 @@ class LiveTrack {
     track_->enter_era(instant_of(frame));
   }
 
+  void learn(const Skip& skip) { rules_.order.learn({&skip, 1}); }
   void stall_until(uint64_t frame) { rules_.sealed = instant_of(next_frame_ = frame) - 1ns; }
   // The program took no groups while these frames fell due.
   void note_absence(uint64_t first, uint64_t end) {
@@ -610,10 +611,32 @@ TEST(CameraRelease, AHoleBeforeAGuessedFrameMayReachIntoTheSubscription) {
   guessed.bundle_time = guessed.instant = instant_of(5);
   live.give(guessed);
   live.seal_before(11);
-  ASSERT_FALSE(live.gaps.empty());
-  EXPECT_LE(live.gaps.front().first_seq, 7U);
-  EXPECT_EQ(live.gaps.back().last_seq, 10U);
-  for (const Gap& gap : live.gaps) EXPECT_EQ(gap.reason, GapReason::unsynced) << live.story;
+  EXPECT_EQ(live.story, "[2-9 missed] [10-10 unsynced] ");
+}
+
+TEST(CameraRelease, ABacklogBeforeAGuessedFrameIsOnlyLate) {
+  LiveTrack live;
+  live.give(0, 1);
+  live.seal_before(40);
+  EntryHeader guessed = header_at(20);
+  guessed.kind = EntryKind::unsynced;
+  guessed.bound_us = 50'000;
+  guessed.bundle_time = guessed.instant = instant_of(15);
+  live.give(guessed);
+  live.seal_before(41);
+  EXPECT_EQ(live.story, "0 [1-19 late] [20-20 unsynced] ");
+}
+
+TEST(CameraRelease, AHoleIsUnsyncedOnlyFromWhereItsEraEnded) {
+  LiveTrack live;
+  live.give(0, 1);
+  live.seal_before(1);
+  const ClusterTime jump = instant_of(1100);
+  live.learn({.to = jump - kJumpNotice, .length = jump - instant_of(15), .era = 7, .measured = true});
+  live.enter_era(7, 1100, {.from = jump, .jumps = true});
+  live.give(30, 31);
+  live.seal_before(1101);
+  EXPECT_EQ(live.story, "0 [1-15 missed] [16-30 unsynced] ");
 }
 
 // Its machine may only be cut off, with the rest in its spool.

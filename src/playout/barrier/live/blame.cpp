@@ -192,7 +192,9 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
   const auto latest_since = [&](ClusterTime time) {
     return count_back(time, least_frames_between(std::min(time, end_of(hole)), end_of(hole), hole.rate));
   };
-  uint64_t unspoken = earliest_since(spoken_through_);
+  // A guessed instant errs early, so the frames before it may not even be due. It says nothing of their own clock.
+  uint64_t unspoken =
+      earliest_since(hole.doubt > 0ns ? std::min(spoken_through_, group.instant) - hole.doubt : spoken_through_);
   if (hole.not_yet_due != UINT64_MAX) {  // the rest of its bundle may yet reach a store in time
     const ClusterTime heard = std::min(spoken_through_, state_.has_lapse_ahead() ? state_.lapse.from : group.instant);
     unspoken = std::min(unspoken, hole.not_yet_due + least_frames_between(hole.due, heard, hole.rate));
@@ -202,12 +204,8 @@ void Blame::name_late_part(const Hole& hole, uint64_t first, uint64_t end, Group
     name_until(until, GapReason::missed);
   };
   if (state_.has_lapse_ahead()) {
-    name_late_until(earliest_since(state_.lapse.from));
+    name_late_until(earliest_since(state_.lapse.from - hole.doubt));
     name_until(latest_since(state_.lapse.through), GapReason::missed);
-  }
-  if (hole.doubt > 0ns) {
-    name_late_until(earliest_since(hole.due - hole.doubt));
-    name_until(end, GapReason::unsynced);
   }
   name_late_until(end);
 }

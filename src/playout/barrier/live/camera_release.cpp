@@ -1,6 +1,7 @@
 #include "playout/barrier/live/camera_release.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 #include <utility>
 
@@ -448,13 +449,26 @@ void CameraRelease::name_hole(const Progress& progress, const Hole& hole, Group&
   if (is_below) return blame_.name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
   // Guessed instants err early, so a frame between two of them is given up before it is due.
   const bool guessed = hole.of_orphans || (last_was_unsynced_ && !hole.vouched_for && !hole.ends_run);
-  if (guessed || rules_.outlived_its_era(hole.era, hole.due)) {
-    return blame_.name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
-  }
+  if (guessed) return blame_.name_unseen(group, hole.resume.run, first, end - 1, GapReason::unsynced);
+  if (rules_.outlived_its_era(hole.era, hole.due)) return name_hole_past_its_era(hole, first, end, group);
   blame_.name_late_part(hole, first, end, group);
   const bool ends_late = !group.gaps.empty() && group.gaps.back().reason != GapReason::slow_output &&
                          !blame_.came_in_time(Position{hole.resume.run, end - 1});
   if (ends_late) latest_missed_ = hole.due - hole.rate.period();
+}
+
+// Nothing is wrong with the times of its frames from before that era ended.
+void CameraRelease::name_hole_past_its_era(const Hole& hole, uint64_t first, uint64_t end, Group& group) const {
+  const auto precedes_its_end = [&](uint64_t seq) {
+    const auto back = static_cast<int64_t>(std::min<uint64_t>(hole.resume.index - seq, UINT32_MAX));
+    return !rules_.outlived_its_era(hole.era, hole.due - hole.rate.period() * back);
+  };
+  uint64_t past = first;
+  for (uint64_t step = std::bit_floor(end - first); step > 0; step /= 2) {
+    if (past + step <= end && precedes_its_end(past + step - 1)) past += step;
+  }
+  if (first < past) blame_.name_unseen(group, hole.resume.run, first, past - 1, GapReason::missed);
+  if (past < end) blame_.name_unseen(group, hole.resume.run, past, end - 1, GapReason::unsynced);
 }
 
 void CameraRelease::name_rest_of_run(const Progress& progress, const Hole& hole, Group& group) {

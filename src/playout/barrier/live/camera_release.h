@@ -98,6 +98,7 @@ class CameraRelease {
   uint64_t end_of_overlap(const Progress& progress, const Hole& hole) const;
   uint64_t first_owed(const Progress& progress, const Hole& hole, const Window& window);
   void name_hole(const Progress& progress, const Hole& hole, Group& group);
+  void name_hole_past_its_era(const Hole& hole, uint64_t first, uint64_t end, Group& group) const;
   void name_rest_of_run(const Progress& progress, const Hole& hole, Group& group);
   void open_window(ClusterTime from);
   void pass_unnamed(const Progress& progress, const Hole& hole);
