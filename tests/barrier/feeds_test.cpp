@@ -132,6 +132,47 @@ TEST_F(HoleBehindTheSource, ItDoesNotHoldBackACamerasFirstFrames) {
   EXPECT_TRUE(other_->was_asked_for(1));
 }
 
+// One store, by each of two networks.
+class TwinLinks : public testing::Test, private Feeds::Observer {
+ protected:
+  TwinLinks() {
+    feed_.track.follow_from({kRun, 0}, ClusterTime(100s));
+    feeds_.activate(feed_);
+  }
+
+  void welcome(const std::string& network) {
+    host_.stores[network].say(Welcome{.name = Welcome::kRelay, .version = Hello{}.agreed_version()});
+  }
+  bool is_shaky(const std::string& network) {
+    const ReaderLink* link = feed_.supply.source();
+    return (link->address().host == network ? link : link->twin())->is_shaky(host_.now());
+  }
+
+  void on_entry(const Entry& /*entry*/) override {}
+  void on_notices(const Notices& /*notices*/) override {}
+  void on_store_up(ReaderLink& /*store*/) override {}
+
+  sim::World world_;
+  HostOfReader host_{world_.add_computer("output").start_process()};
+  View view_;
+  ReleaseRules rules_;
+  Feeds feeds_{host_, {}, view_, rules_, {.relays = {{.first = {"a", 1}, .second = Address{"b", 1}}}}, *this};
+  Feed& feed_ = feeds_.add({.camera = "camera"});
+};
+
+TEST_F(TwinLinks, HeavyLossNowOutweighsTheOtherNetworksEarlierOutage) {
+  welcome("a");
+  world_.run_for(7s);
+  welcome("b");
+  world_.run_for(5s);
+  host_.stores["a"].say(Notices{.link = {.loss_ppm = 20'000}});
+  EXPECT_FALSE(is_shaky("a"));
+  EXPECT_TRUE(is_shaky("b"));
+  host_.stores["a"].say(Notices{.link = {.loss_ppm = 200'000}});
+  EXPECT_TRUE(is_shaky("a"));
+  EXPECT_FALSE(is_shaky("b"));
+}
+
 // Three stores hold entry 0, and have all long owed an answer. The parameter is how soon one of them falls silent.
 class StoreFallsSilent : public testing::TestWithParam<int>, private Feeds::Observer {
  protected:

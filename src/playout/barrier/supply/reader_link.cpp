@@ -23,6 +23,7 @@ constexpr Duration kOrdinarySilence = 1150ms;
 constexpr int kRoundTripsToRecover = 4;
 constexpr Duration kTimeToProveSteady = 30s;
 constexpr double kTellingLoss = 0.01;
+constexpr double kOrdinaryLoss = 0.05;
 
 }  // namespace
 
@@ -156,6 +157,8 @@ void ReaderLink::on_up() {
 }
 
 void ReaderLink::take_figures(const SenderFigures& figures) {
+  // The figure of an idle link stays high for long, so only a rise shows that it is losing packets now.
+  if (figures.loss() > std::max(figures_.loss(), kOrdinaryLoss)) last_heavy_loss_ = last_message_;
   figures_ = figures;
   last_figures_ = last_message_;
   if (figures.queue < kShortQueue) last_room_ = last_message_;

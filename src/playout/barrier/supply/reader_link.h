@@ -80,7 +80,7 @@ class ReaderLink : public NodeLink {
   ClusterTime due_when_last_asked() const;                        // of that Advance
   // What its latest notices call in time is younger than this. It may not yet have heard of a shorter delay.
   ArrivalAge in_time_below() const { return age_limits_.empty() ? kNoAge : std::ranges::max(age_limits_); }
-  MachineTime last_interrupted() const { return std::max(last_outage_, changed_at()); }
+  MachineTime last_interrupted() const { return std::max({last_outage_, last_heavy_loss_, changed_at()}); }
   bool is_shaky(MachineTime now) const;  // it has lately been interrupted while its twin was not, and may be again
   bool out_of_touch_at(ClusterTime instant) const;  // when that fell due, for longer than an ordinary outage explains
   ClusterTime horizon() const { return horizon_; }
@@ -132,6 +132,7 @@ class ReaderLink : public NodeLink {
   MachineTime last_figures_;
   MachineTime last_room_;
   MachineTime last_outage_ = MachineTime::min();
+  MachineTime last_heavy_loss_ = MachineTime::min();
   SenderFigures figures_;
   RelayLag upstream_;
   size_t received_bytes_ = 0;
