@@ -9,6 +9,8 @@ Three seeds of `sim --explore 1 --recordings --show-file`. Each ended with a fal
 | 120900004 | A hold with no folder asked for sound, and the only files of its 0.3 s were recorded without. No camera had any. | Sound counts only if one of its cameras has some, or a machine has yet to say. | `show-leaves-a-moment-to-a-recording-with-no-sound` |
 | 110900456 | A dead agent and its successor both list a run. One era ended at 11.9 s or at 28.6 s, by whose manifest a process had read first. So the nodes kept the run for a recording which saw that it was too early. | The catalog keeps a run's listings in the order of their sources. | `show-begins-a-folder-just-after-a-run-that-two-agents-list` |
 
+The first fix had a bug, which 80 new seeds showed. If that time was already written, a node released the hold before it was on disk. The recorder spoke again each time, and never began. It now gives way to any later word: `show-passes-over-a-moment-that-is-already-written`.
+
 ## Wrong guesses
 The third first looked like two estimates of a jump that differ, for which the recorder would have settled runs within some margin. Printing both sides showed the same jump, and different eras.
 

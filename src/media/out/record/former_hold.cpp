@@ -24,8 +24,9 @@ Result<> FormerHold::leave_owing(const Debts& debts, bool with_sound, bool is_cl
   Hold hold = hold_for(debts, with_sound, HoldState::complete);
   hold.to = std::ranges::max(debts, {}, &Debt::until).until;
   if (is_claimed) hold.written_through = hold.from;
+  keeper_.give_way();  // a node may release it before it is on any disk
   keeper_.publish(std::move(hold));
-  return wait_until([this] { return keeper_.is_stored() || !keeper_.refusal().empty(); });
+  return wait_until([this] { return keeper_.is_stored() || keeper_.is_overruled() || !keeper_.refusal().empty(); });
 }
 
 Result<> FormerHold::wait_until(const std::function<bool()>& done) {
