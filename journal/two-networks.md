@@ -26,6 +26,14 @@ Everything that counts stores, such as whether the output is blind, takes the be
 
 Other links have seconds to spare. They go to the other address once nothing that they sent has been acknowledged for 450 ms and six round trips. The old limit of 3 s of silence would have broken the promise that recorders resume in 2 s.
 
+That missed a network which only loses packets, since TCP then stalls for seconds but never quite stops. Such a link now also moves once it has resent two packets more than 8% of those that it sent. Each move doubles that proof until 150 packets in a row arrive, so a path that loses alike on both networks soon keeps its connection.
+It sees only the loss of what it sends itself, which for a recorder is its requests.
+
+| A complete output of 48 cameras, on real processes on a shared machine, one run each | Pauses before | After |
+| --- | --- | --- |
+| Each network in turn loses 20% for 7 s | 3.6 and 3.9 s | 0.7 s, and one that was shorter |
+| One network is dead for 7 s, and the other then loses 36% | Up to 6.4 s in other runs | Under 0.7 s |
+
 Beacons and clock probes go by both networks, and are small.
 
 ## What had assumed one link to a node
