@@ -37,5 +37,22 @@ TEST(RecoveryCheck, AsksNothingWhenTheLastFaultIsRecent) {
   EXPECT_THAT(RecoveryCheck(plan, TrueTime()).failures(), IsEmpty());
 }
 
+TEST(RecoveryCheck, NorWhenASeatIsWipedBeforeOneThatIsGoneCanHavePassedToASpare) {
+  const auto asks = [](int nodes, int wiped_at) {
+    const std::string text = fmt::format(
+        "duration_s = 90\n[cluster]\nnodes = {}\n[[machines]]\ncameras = 1\n[[outputs]]\n"
+        "[[events]]\nat_s = 20\ndo = 'kill'\ntarget = 'node:0'\n"
+        "[[events]]\nat_s = {}\ndo = 'kill'\ntarget = 'node:1'\nfor_s = 1\ndisk = 'empty'",
+        nodes, wiped_at);
+    const Plan plan = make_plan(parse_scenario(text, "test").value());
+    return !RecoveryCheck(plan, TrueTime()).failures().empty();
+  };
+  EXPECT_TRUE(asks(3, 10));
+  EXPECT_FALSE(asks(3, 60));
+  EXPECT_FALSE(asks(4, 30));
+  EXPECT_TRUE(asks(4, 60));
+  EXPECT_TRUE(asks(5, 30));
+}
+
 }  // namespace
 }  // namespace framealign::sim
