@@ -13,8 +13,19 @@ A better answer would not have helped either, since a moment was timed by the fi
 ## Fix
 For 300 ms after its first answer, an agent's clock vouches for nothing until it is within 0.6 ms. Frames wait, as they do for any lock. Moments before the first second's fixes take the best of them.
 
+## It moved beats too
+`scripts/conformance churn --seed 40417` parted all cameras of 50 fps from those of 60, by up to 0.8 ms. A tick leans toward a declared camera that has little room, and one loose sample from a new agent was enough. The beat then moved 2 s later, when that clock was long since good, and back again.
+A track of under 1.8 s whose bound is over 1.5 ms now has no say in a settled beat, unless there is no other. A distant camera that joins waits that much longer for the tick to lean.
+
+| Four machines restart every 2.8 s, and their probes wait 4 ms for | Seeds that split before, of 16 | With the clock's wait | And with this, of 24 |
+| --- | --- | --- | --- |
+| 150 ms | 16 | 0 | 0 |
+| 900 ms | 1 | 16 | 0 |
+
+So the clock's wait alone made the second case worse, probably by moving a loose sample to just before a fit. The real `churn` was not run again.
+
 ## Test
-`Clocks.SlowFirstAnswersTimeNoFrame`, which fails without either half. The real restarts were not run again.
+`restarting-agents-draw-a-beat-aside`, and `Clocks.SlowFirstAnswersTimeNoFrame`, which fails without either half. The real restarts were not run again.
 
 ## Cost
 An agent that is over about 1.1 ms from the nodes locks 300 ms later. One that is far away took longer than that anyway.

@@ -22,15 +22,26 @@ So the earlier search had lacked the trigger, which is a rate whose first report
 
 With takes that begin under settled beats, and two handovers, none of 100 declared shows split even before.
 
-## What was tried
-A new conductor that leaves every unsettled beat alone for 1.5 s: 40 of 240 shows split, where 43 had. That is within chance, so it was left out.
+## A handover 2 s into the take
+That scenario then cuts the conductor off, before any beat has a rate, and 5 of 300 declared shows still split. We guessed twice that the next conductor corrected one beat before it had heard the other.
+
+| Way | Shows that split |
+| --- | --- |
+| It leaves each unsettled beat alone for 1.5 s | 40 of 240, declared and not, where 43 had |
+| It leaves them all alone until it has heard each | The same 5 of 300 |
+| **It keeps a declared beat's standing for its first 8 s** | 0 of those 300, and seed 96 passes |
+
+In every one, the ticks were 0.7 to 1 ms apart, well within their reach, and had not joined. One declared camera bears nothing out, so the new conductor had called its beat a guess, and a guess draws a sure tick only 0.2 ms. That standing was kept only for settled beats.
+
+## Three rates and more
+Beats that came in one round, just after another, were all dormant, and so did not join each other. They now go to one of themselves. With four rates after a break, 10 of 12 seeds split at first, 1 before this, and none of 24 after.
 
 ## What is left
-That scenario cuts the conductor off 2 s into the take, before any beat has a rate. In 5 of 220 declared shows, the next conductor corrected one rate's beat before it had heard the other's cameras, or their sharing changed between two ticks of one exposure. One of those five split at the start, and was not traced.
+One of 220 declared shows split at the take's start, on an earlier build, and passed when we came to trace it.
 The undeclared shows have one distant camera alone at its rate, with bounds of 2 ms. Its ticks then do not draw a sure party's, by design, and `check` asks for a declaration.
 
 ## Test
-`first-beats-come-one-after-another` and `free-camera-is-heard-first`. The third and fourth fixes have no test of their own.
+`first-beats-come-one-after-another`, `free-camera-is-heard-first`, `handover-before-beats-have-a-rate` and `four-rates-return-from-a-break`. The third and fourth fixes have no test of their own.
 
 ## Cost
 A camera that joins a family of declared free-running ones waits about half a second, as the first of its rate does. Their own frames can fill more than four groups a period for as long as their encoders' delays differ.

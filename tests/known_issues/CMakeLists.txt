@@ -30,7 +30,6 @@ known_issue(every_disk_is_lost_after_a_seat_left 2 framealign sim ${CMAKE_CURREN
 known_issue(failover_on_full_links 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/failover_on_full_links.toml --explore 300 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(far_narrow_link_withholds_frames 10 framealign sim tests/scenarios/far-narrow-link-through-other-faults.toml --explore 15 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(forgotten_output_stops_repair 160)
-known_issue(handover_before_beats_have_a_rate 10 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/handover_before_beats_have_a_rate.toml --explore 100 --seed 96 --no-shrink --stop-at-first --jobs 1)
 known_issue(handovers_on_busy_hosts_begin_eras 3 tests/sim/sim_tests --gtest_also_run_disabled_tests --gtest_filter=BusyCloud.DISABLED_*)
 known_issue(heavy_output_on_a_path_that_turns_bad 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/heavy_output_on_a_path_that_turns_bad.toml --explore 10 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(hot_camera_on_full_links 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/hot_camera_on_full_links.toml)

@@ -71,6 +71,12 @@ void recall_free_in_step(const Camera& followed, std::span<const Camera> free, s
   }
 }
 
+// Its bound will probably have fallen before a tick could move to make room for it.
+bool is_still_locking(const Camera& camera) {
+  constexpr Duration kLooseBound = 1500us;
+  return camera.span < kRipeSpan && camera.bound > kLooseBound;
+}
+
 // A camera has two tracks once its agent has restarted or its standby has taken over. It must not pass for a pair, or
 // bear out its own declaration. The longer track knows more, until it falls silent.
 std::map<uint64_t, const PhaseFit*> best_track_of_each_name(const std::map<uint64_t, PhaseFit>& tracks,
@@ -144,6 +150,8 @@ Family::Cameras Family::cameras() const {
                     track.usual_bound(), may_be_replaced && !is_free ? Genlock::undeclared : latest.phase.genlock,
                     track.span()});
   }
+  if (settled_ && !std::ranges::all_of(cameras.candidates, is_still_locking))
+    std::erase_if(cameras.candidates, is_still_locking);
   if (followed_ && !cameras.candidates.empty()) recall_free_in_step(*followed_, cameras.free, cameras.candidates);
   believe_declarations(cameras.candidates);
   weigh_by_machine(cameras.candidates);
@@ -214,9 +222,10 @@ bool Family::awaits_party(const GenlockClassifier& crowd, const Camera& best, do
 
 std::optional<Fit> Family::fit(const GenlockClassifier& crowd, const Beat* published, Genlock basis, ClusterTime now) {
   if (now - first_heard_ < kFirstWait) return std::nullopt;
-  // A new conductor may hear the free-running cameras first.
+  // A new conductor hears some machines before others. Those may have only free-running cameras, or too few declared.
   const bool was_led = published != nullptr && basis != Genlock::free_running;
   if (was_led && crowd.all_run_free() && now - first_heard_ < kSilence) return std::nullopt;
+  if (was_led && followed_at_ == ClusterTime{}) missing_until_ = std::max(missing_until_, now + kSilence);
   if (!settled_) followed_.reset();
   const bool inherits = !settled_ && published != nullptr && is_settled(*published);
   if (inherits) {

@@ -200,9 +200,8 @@ void Fitter::revise(View& view, ClusterTime now, Duration allowance) {
   }
   // Handovers need that much of the room, or may.
   for (Party& party : parties) party.fit.spare_in_house -= std::max(allowance, out_of_touch_allowance_of(view));
-  const bool some_are_awake = std::ranges::any_of(beats, [&](const Beat& beat) {
-    return !beat.segments.empty() && sharing_at(view, beat.family, now).basis != Genlock::free_running;
-  });
+  const bool some_are_awake = std::ranges::any_of(
+      beats, [&](const Beat& beat) { return !beat.segments.empty() && is_awake(sharing_at(view, beat.family, now)); });
   for (const Party& party : parties) {
     const auto moves_at = revise_party(view, party, some_are_awake, now);
     for (const Beat& other : beats) {

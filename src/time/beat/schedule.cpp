@@ -220,7 +220,9 @@ Sharing sharing_for(const Fit& fit, const Sharing& last, bool last_is_settled) {
   // The evidence may be with a camera that is cut off, or with the last conductor.
   const bool keeps_standing = fit.someone_missing && last_is_settled && last.earliest < last.latest;
   if (!fit.credible && !fit.on_house && !fit.can_move() && !keeps_standing) wanted.earliest = wanted.latest = 0ns;
-  if (fit.someone_missing && last_is_settled && standing_of(last.basis) > standing_of(wanted.basis)) {
+  const bool was_known = last_is_settled || last.basis == Genlock::genlocked;
+  if (fit.someone_missing && was_known && standing_of(last.basis) > standing_of(wanted.basis)) {
+    wanted.is_sure |= last.basis == Genlock::genlocked;
     std::tie(wanted.basis, wanted.utmost_earliest, wanted.utmost_latest) =
         std::tie(last.basis, last.utmost_earliest, last.utmost_latest);
   }

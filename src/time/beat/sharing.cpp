@@ -113,14 +113,19 @@ Rank rank_of(const Tick& a, const Tick& b) {
   return {evidence, reach_of(a, b) + distance_of(a, b)};
 }
 
-std::optional<Tick> twin_of(const Tick& tick, const View& view, size_t place) {
+template <class Predicate>
+std::optional<Tick> twin_of(const Tick& tick, const View& view, size_t place, Predicate takes_part) {
   const Beat& beat = view.beats[place];
   const Stretch stretch = stretch_at(&beat, beat.family, tick.time);
   if (!stretch.fitted) return {};
   const Sharing sharing = sharing_at(view, beat.family, tick.time);
-  if (sharing.basis == Genlock::free_running) return {};
+  if (!takes_part(sharing)) return {};
   const Tick nearest(place, time_at(stretch.segment, nearest_step(stretch.segment, tick.time, sharing.level)), sharing);
   return are_twins(tick, nearest) ? std::optional(nearest) : std::nullopt;
+}
+
+std::optional<Tick> twin_of(const Tick& tick, const View& view, size_t place) {
+  return twin_of(tick, view, place, is_awake);
 }
 
 size_t place_at(const View& view, size_t beat, ClusterTime time) {
@@ -229,17 +234,30 @@ ClusterTime instant_of(const View& view, const Tick& own) {
   return own.time;
 }
 
-// The other beats' frames have not waited for this one, so their instants are settled.
-ClusterTime instant_of_dormant(const View& view, const Tick& own) {
-  std::optional<Tick> likeliest;
+template <class Predicate>
+std::optional<Tick> nearest_twin_of(const Tick& own, const View& view, Predicate takes_part) {
+  std::optional<Tick> nearest;
   for (size_t other = 0; other < view.beats.size(); ++other) {
-    const auto twin = twin_of(own, view, other);
-    if (twin && !are_far_apart(own, *twin) && (!likeliest || distance_of(own, *twin) < distance_of(own, *likeliest)))
-      likeliest = twin;
+    const auto twin = twin_of(own, view, other, takes_part);
+    if (twin && !are_far_apart(own, *twin) && (!nearest || distance_of(own, *twin) < distance_of(own, *nearest)))
+      nearest = twin;
   }
-  if (!likeliest) return own.time;
-  const ClusterTime theirs = instant_of(view, *likeliest);
-  return own.utmost.room.nearest_to(theirs) == theirs ? theirs : own.time;
+  return nearest;
+}
+
+// The instants of beats that are awake are settled, since their frames have not waited for this one. Beats that were
+// published together can still go to one of themselves.
+ClusterTime instant_of_dormant(const View& view, const Tick& own, ClusterTime dormant_since) {
+  const auto came_together = [&](const Sharing& other) {
+    return is_dormant(other) && other.start == dormant_since && other.family < view.beats[own.beat].family;
+  };
+  ClusterTime wanted = own.time;
+  if (const auto awake = nearest_twin_of(own, view, is_awake)) {
+    wanted = instant_of(view, *awake);
+  } else if (const auto dormant = nearest_twin_of(own, view, came_together)) {
+    wanted = instant_of_dormant(view, *dormant, dormant_since);
+  }
+  return own.utmost.room.nearest_to(wanted) == wanted ? wanted : own.time;
 }
 
 }  // namespace
@@ -261,8 +279,7 @@ Sharing sharing_at(const View& view, uint64_t family, ClusterTime time) {
 }
 
 bool awaits_waking(const View& view, uint64_t family, ClusterTime now) {
-  return sharing_at(view, family, now).basis == Genlock::free_running &&
-         sharing_at(view, family, ClusterTime::max()).basis == Genlock::free_running;
+  return !is_awake(sharing_at(view, family, now)) && !is_awake(sharing_at(view, family, ClusterTime::max()));
 }
 
 ClusterTime shared_time(const View& view, const Beat& beat, const BeatSegment& segment, Step step) {
@@ -272,7 +289,7 @@ ClusterTime shared_time(const View& view, const Beat& beat, const BeatSegment& s
   const bool runs_free = sharing.basis == Genlock::free_running && !is_dormant(sharing);
   if (step != round_down(step, sharing.level) || runs_free) return time;
   const Tick own(static_cast<size_t>(&beat - view.beats.data()), time, sharing);
-  return is_dormant(sharing) ? instant_of_dormant(view, own) : instant_of(view, own);
+  return is_dormant(sharing) ? instant_of_dormant(view, own, sharing.start) : instant_of(view, own);
 }
 
 }  // namespace framealign::beat

@@ -17,6 +17,7 @@ Sharing sharing_at(const View& view, uint64_t family, ClusterTime time);
 // A beat is *dormant* once its genlocked cameras have been away for so long that its ticks may be anywhere. They draw
 // no other beat's, but still go to those that are near. An earlier release takes it for a free-running beat.
 inline bool is_dormant(const Sharing& sharing) { return sharing.basis == Genlock::free_running && sharing.is_sure; }
+inline bool is_awake(const Sharing& sharing) { return sharing.basis != Genlock::free_running; }
 // It is dormant, or follows cameras that are declared free-running, and no conductor has heard any other since.
 bool awaits_waking(const View& view, uint64_t family, ClusterTime now);
 

@@ -1,5 +1,7 @@
 #include "time/clock/fix.h"
 
+#include <ranges>
+
 namespace framealign::timing {
 namespace {
 
@@ -15,6 +17,16 @@ constexpr double kLeastNews = 50 * kUs;
 
 double with_rate_change(const Cone& cone, double distance) {
   return cone.error + std::min(cone.growth + kMaxRateChange * distance / 2, 2 * kMaxRate) * distance;
+}
+
+// The first answers may have been slow, and the moments before them are then better timed by those that followed.
+Fix::Value best_of_the_first(std::ranges::subrange<std::deque<Fix>::const_iterator> fixes, double until, double moment,
+                             Fix::Value best) {
+  for (const Fix& fix : fixes) {
+    if (fix.time >= until) break;
+    if (const Fix::Value value = fix.at(moment); value.tight() && value.bound < best.bound) best = value;
+  }
+  return best;
 }
 
 }  // namespace
@@ -99,10 +111,7 @@ Fix::Value FixHistory::at(double moment) const {
     if (fix->withdrawn || fix->time > moment + kHindsightSeconds) break;
     consider(*fix);
   }
-  // The first answers may have been slow, and the moments before them are then better timed by those that followed.
-  for (auto fix = next; best.tight() && fix != past_.end() && fix->time < past_.front().time + kKeepEvery; ++fix) {
-    if (const Fix::Value value = fix->at(moment); value.tight() && value.bound < best.bound) best = value;
-  }
+  if (best.tight()) best = best_of_the_first({next, past_.end()}, past_.front().time + kKeepEvery, moment, best);
   // The next fix may have learned nothing, and its bound has then grown on the way there and on the way back.
   if (best.tight() && next != past_.begin()) {
     const Fix::Value then = std::prev(next)->at(moment);
