@@ -24,6 +24,9 @@ A track of under 1.8 s whose bound is over 1.5 ms now has no say in a settled be
 
 So the clock's wait alone made the second case worse, probably by moving a loose sample to just before a fit. The real `churn` was not run again.
 
+The checker excuses a machine's own frames for 5 s after its restart, and that hides a cost. With waits of 900 ms, 81% of all exposures are now in one group in seed 2, where 95% were. Every restart there errs the same way, so the tick that leaned for one probably served the next. With waits of 150 ms it is 100%, where it was 99%.
+A longer wait for the clock would make such frames `unsynced`, which is worse than beside their group.
+
 ## Test
 `restarting-agents-draw-a-beat-aside`, and `Clocks.SlowFirstAnswersTimeNoFrame`, which fails without either half. The real restarts were not run again.
 

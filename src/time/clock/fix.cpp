@@ -20,8 +20,8 @@ double with_rate_change(const Cone& cone, double distance) {
 }
 
 // The first answers may have been slow, and the moments before them are then better timed by those that followed.
-Fix::Value best_of_the_first(std::ranges::subrange<std::deque<Fix>::const_iterator> fixes, double until, double moment,
-                             Fix::Value best) {
+Fix::Value best_of_the_first(const std::ranges::subrange<std::deque<Fix>::const_iterator>& fixes, double until,
+                             double moment, Fix::Value best) {
   for (const Fix& fix : fixes) {
     if (fix.time >= until) break;
     if (const Fix::Value value = fix.at(moment); value.tight() && value.bound < best.bound) best = value;
