@@ -17,5 +17,5 @@ The scenario `replay-passes-a-cut-off-source-before-its-standbys-keyframe`.
 ## What was tried
 A list of the times with no picture, for all of a camera's runs. It called a standby's timely frames `late` while a new subscription awaited its first keyframe.
 
-## What is left
-The count is not in the cursor, so an output that resumes in between says `superseded` as before.
+## Cost
+A cursor has 8 bytes more for each run, so that an output which resumes in between knows that count too.

@@ -404,7 +404,7 @@ std::optional<GapReason> CameraMerge::objection_to(const Lane& lane, const Group
     return GapReason::unsynced;
   if (header.instant < owed_.windows().front().from)
     return owed_.is_of_another_era(header) ? GapReason::unsynced : GapReason::awaiting_keyframe;
-  if (header.seq < lane.unmatched_before && header.instant < group.instant) return GapReason::late;
+  if (header.seq < lane.place.unmatched_before && header.instant < group.instant) return GapReason::late;
   if (choice_.is_superseded(lane) || (header.instant == group.instant && choice_.given_at() == group.instant))
     return GapReason::superseded;
   if (header.instant != group.instant || !subscribed() || !owed_.is_announced() ||
@@ -467,7 +467,7 @@ void CameraMerge::name_missing(Lane& lane, Group& group) {
     note_missed({lane.place.run, std::max(first, lane.place.named_before), end}, why);
     lane.add_gap(first, end, why, group);
   };
-  if (reason == GapReason::superseded) name_up_to(std::min(lane.unmatched_before, step.end_seq), step.reason);
+  if (reason == GapReason::superseded) name_up_to(std::min(lane.place.unmatched_before, step.end_seq), step.reason);
   name_up_to(step.end_seq, reason);
   lane.place.is_entered = true;
 }

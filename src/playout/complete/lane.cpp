@@ -174,7 +174,7 @@ void Lane::note_picture_went_on_at(ClusterTime instant) {
   const Duration period = place.rate.period();
   const Duration blank = instant - place.last_time - period / 2;
   const auto frames = static_cast<uint64_t>(std::max(blank, Duration{}) / period);
-  unmatched_before = std::min(place.seq + frames, place.unacknowledged_from);
+  place.unmatched_before = std::min(place.seq + frames, place.unacknowledged_from);
 }
 
 void Lane::add_gap(uint64_t first, uint64_t end, GapReason reason, Group& group) {

@@ -74,7 +74,6 @@ struct Lane {
   uint64_t last_lacking = 0;        // as of the last listing
   uint64_t held_until = 0;          // likewise: where its last stretch begins
   uint64_t unreachable_before = 0;  // by index: it hurried past such entries, which their source had saved
-  uint64_t unmatched_before = 0;    // by seq: it was playing, and no other source had a picture for these frames
   Cause cause = Cause::encoder;
   std::optional<Patience::Mark> progressed;     // or when that cause arose
   std::optional<Patience::Mark> wanting_since;  // it has lacked entries, or been below the floor

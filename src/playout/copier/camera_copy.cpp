@@ -380,7 +380,8 @@ std::vector<WrittenRange> CameraCopy::last_written(ClusterTime since) const {
       size_t count = 0;
       for (const Span& span : reel.spans | std::views::reverse) {
         if (span.log != name) continue;
-        if (++count > kMostSpans || (count > 1 && span.last_time < since)) break;
+        if (count == kMostSpans || (count > 0 && span.last_time < since)) break;
+        ++count;
         spans.add(span.entries);
       }
     }

@@ -64,10 +64,11 @@ struct RunPlace {
   uint64_t machine = 0;         // a hash of the name of the one that listed it, if that is known
   // By index: its dead agent had no receipts for these, if they exist.
   uint64_t unacknowledged_from = UINT64_MAX;
-  uint64_t spool = 0;  // as in ManifestRun
+  uint64_t spool = 0;             // as in ManifestRun
+  uint64_t unmatched_before = 0;  // by seq: it was playing, and no other source had a picture for these frames
   FRAMEALIGN_FIELDS(run, on_air, owed_from, is_open, bundle, seq, broken_from, decoded, named_before, is_entered,
                     is_vouched_for, has_ended, first_time, last_time, rate, wire::kMayEnd, limit, wire::kMayEnd,
-                    machine, wire::kMayEnd, unacknowledged_from, spool)
+                    machine, wire::kMayEnd, unacknowledged_from, spool, wire::kMayEnd, unmatched_before)
 
   bool is_left_behind() const { return limit != UINT64_MAX; }
   bool is_finished() const { return named_before == UINT64_MAX; }
