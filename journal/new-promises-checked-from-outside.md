@@ -83,4 +83,6 @@ A pair of routers is not covered. A router needs real H.264, and its readers nee
 | `majority` called `missed` false for a frame that left its encoder 7 ms before everything lost power. | A fault within 100 ms of the sending counts. |
 | `standby` judged a hole only from a GOP after its camera was added, so it seemed to begin with no fault. | A camera that has begun is judged from its first picture. |
 
+On seed 40417, `files` found a false `unsynced` for the frames before a doubted one, and `churn` a split between 50 and 60 fps. Both were fixed, and those parts then held. The three new parts held on seed 61873 too.
+
 Three parts of about twenty found the same real miss, at 120 fps: frames that were written on time were suspected of following a drop. The suite's encoders could state `pts_is_a_clock`, which should hide it, so they still do not.
