@@ -46,6 +46,7 @@ In the test, two outputs of the library part within 2 s, and two clients of a ga
 A test of twins cuts off a recorder in one world and kills it in another, and the nodes' holds are the same to the byte. Keeping the first hold too would make `finish` fail after every real power loss, and grow the rings until the disks were full.
 Comparing the outputs' names does not tell them apart either, since a program may be renamed between two runs. In the world where the first returns, all 3,950 frames that it lacks are named, and its successor has them.
 An output that crashes before it has stored a cursor with its new hold leaves that one open, until an operator gives it up.
+Its successor could work out that hold's id and release it. We did not build that: a namesake that crashed just after it stored the new cursor leaves the same hold, and would lose its frames.
 
 ## What it replaced
 
