@@ -177,6 +177,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | --- | --- |
 | [Protocol 2](protocol-2.md) | A length on every nested struct between peers, and the old layout for files and other programs |
 | [Upgrading on air](upgrading-on-air.md) | One command ends an upgrade, and encoders keep frames through an agent's restart |
+| [What earlier releases stored](what-earlier-releases-stored.md) | Each release's own programs store a show and crash, and this build must give every frame |
 | [Protocol 3](protocol-3.md) | The released fields stay first, links use the newest version at once, and only what is stored waits for the commit |
 
 ## Testing

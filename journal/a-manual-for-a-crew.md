@@ -39,3 +39,14 @@ Rings, cursors and interrupted recordings of c8317ca and 32c2a7a opened whole on
 
 An earlier try with 32c2a7a had saved nothing, which looked like a slow build. In fact its agent, built without optimisation, aborts in `free()`. With `free()` made a no-op for that old agent, it ran.
 One earlier run from c8317ca had a file with a picture 964 ms from its place. Five further runs did not repeat that, and we do not know which build wrote it.
+
+## A second reading
+
+By 8c57bc14, later fixes had again packed rules and their exceptions into single clauses. A model read every page as a newcomer, and rewrote about a hundred passages. Most became a list or a table, or gained the reason that had been cut.
+The glossary had lacked 15 words that many pages use, such as "holder", "spare" and "give up".
+
+The changelog had grown back to 15,600 words. Its old lists of fixes are now [in this journal](fixes-of-each-release.md), with a few lines for each release left in their place. Deleting them again would have lost costs that no other page stated, such as the 12 minutes in which a node reads back 200 GB.
+
+The examples of the README and of most pages were run again from the packages' files, with small rings. One was wrong: a timecode of frame 30, for cameras that another page runs at 30 fps. The lines with `sudo` or `systemctl`, OBS, RTSP and a sound card were not run this time.
+
+Of 33 simulator seeds that the known issues gave, four no longer showed their bugs at 8c57bc14, and four more had stopped by 4467e3fc with no fix of their own. A change of code changes what a seed draws, so those rows stay, and say that no fix is known.
