@@ -22,13 +22,13 @@ A track of under 1.8 s whose bound is over 1.5 ms now has no say in a settled be
 | 150 ms | 16 | 0 | 0 |
 | 900 ms | 1 | 16 | 0 |
 
-So the clock's wait alone made the second case worse, probably by moving a loose sample to just before a fit. The real `churn` was not run again.
+So the clock's wait alone made the second case worse, probably by moving a loose sample to just before a fit. The real `churn` then held in one run, on eight cores of a shared machine.
 
 The checker excuses a machine's own frames for 5 s after its restart, and that hides a cost. With waits of 900 ms, 81% of all exposures are now in one group in seed 2, where 95% were. Every restart there errs the same way, so the tick that leaned for one probably served the next. With waits of 150 ms it is 100%, where it was 99%.
 A longer wait for the clock would make such frames `unsynced`, which is worse than beside their group.
 
 ## Test
-`restarting-agents-draw-a-beat-aside`, and `Clocks.SlowFirstAnswersTimeNoFrame`, which fails without either half. The real restarts were not run again.
+`restarting-agents-draw-a-beat-aside`, and `Clocks.SlowFirstAnswersTimeNoFrame`, which fails without either half. Those real restarts were not run again.
 
 ## Cost
 An agent that is over about 1.1 ms from the nodes locks 300 ms later. One that is far away took longer than that anyway.
