@@ -12,6 +12,7 @@ constexpr Duration kGuessError = 1s;        // of an unsynced frame's instant
 constexpr Duration kLookBack = 2s;          // from where a subscription certainly began to where it may have
 constexpr Duration kFirstFrames = 500ms;    // of a run
 constexpr uint64_t kNoHole = UINT64_MAX;
+constexpr std::string_view kProgramWasRunning = "the output's program was running";
 
 std::string_view unless(bool plausible, std::string_view objection) {
   return plausible ? std::string_view() : objection;
@@ -379,8 +380,13 @@ void CameraAudit::check_late_mark(const Fact& fact) {
 void CameraAudit::check_reason(const Fact& fact, const Debt& debt, GapReason reason) {
   const std::string_view objection = objection_to(reason, fact, debt);
   if (objection.empty()) return;
-  findings_.report(Breach::mismarked, due_time(fact), "{} got {}, but {}", describe(fact), describe_gap(fact),
-                   objection);
+  const TrueTime due = due_time(fact);
+  const std::string text = fmt::format("{} got {}, but {}", describe(fact), describe_gap(fact), objection);
+  if (reason != GapReason::shed && objection != kProgramWasRunning)
+    return findings_.report(Breach::mismarked, due, "{}", text);
+  const auto whose = reason == GapReason::shed ? std::nullopt : std::optional(output_.index);
+  const int64_t second = (due - findings_.run.start) / 1s;
+  ++findings_.doubted.try_emplace({whose, second}, Findings::Doubted{0, due, text}).first->second.frames;
 }
 
 // An outage is no shortage, unless it leaves the output to a node whose link is capped, throttled or congested.
@@ -470,7 +476,7 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::slow_output:
       if (!output_.live()) return "that reason is for the other kind of output";
       if (fact.handed > due + findings_.reference_error) return "it left its encoder after it was due";
-      return unless(program_may_have_been_behind(fact), "the output's program was running");
+      return unless(program_may_have_been_behind(fact), kProgramWasRunning);
     case GapReason::shed:
       return unless(link_was_small({fact.captured - kMaxFreeze, due}) ||
                         faults_.cluster().short_of_cpu.overlaps({fact.captured, due}),

@@ -84,10 +84,28 @@ bool Checker::all_fates_known() {
          std::ranges::all_of(outputs_, &checking::OutputJudge::drained);
 }
 
+// A frame is left out within the age limit of its due time, and a process has the promised time to resume.
+void Checker::judge_doubted_reasons() {
+  constexpr int64_t kSecondsToReturn = (kMaxLiveAge + checking::kTimeToResume) / 1s + 1;
+  std::set<std::pair<checking::Findings::OutputOrNodes, int64_t>> full;
+  for (const ProcessUse& process : run_.processes) {
+    for (const uint32_t second : process.full_seconds) {
+      if (process.role == "node") full.emplace(std::nullopt, second);
+      if (process.role == "output" || process.role == "gateway") full.emplace(process.index, second);
+    }
+  }
+  for (const auto& [when, doubted] : findings_.doubted) {
+    if (full.lower_bound({when.first, when.second - kSecondsToReturn}) != full.upper_bound(when)) continue;
+    findings_.verdict.counts.at(static_cast<size_t>(Breach::mismarked)) += doubted.frames;
+    findings_.explain(Breach::mismarked, doubted.first_due, "{}", doubted.first);
+  }
+}
+
 Verdict Checker::finish(TrueTime now) {
   findings_.now = now;
   for (checking::OutputJudge& output : outputs_) output.finish();
   for (checking::Ledger& ledger : ledgers_) ledger.finish();
+  judge_doubted_reasons();
 
   Verdict verdict = findings_.verdict;
   verdict.name = run_.name;

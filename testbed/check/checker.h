@@ -27,6 +27,7 @@ class Checker final : public RowSink {
 
  private:
   void settle();
+  void judge_doubted_reasons();
   bool all_fates_known();
 
   const RunInfo& run_;

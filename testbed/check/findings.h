@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <map>
 
 #include "testbed/check/faults.h"
 #include "testbed/check/verdict.h"
@@ -76,6 +77,15 @@ struct Findings {
   Histogram lateness;
   Histogram ack_latency;
   std::array<uint64_t, kBreachNames.size()> details{};
+
+  // Reasons that are true only if a process lacked CPU, which is known at the end.
+  struct Doubted {
+    uint64_t frames = 0;
+    TrueTime first_due{};
+    std::string first;
+  };
+  using OutputOrNodes = std::optional<uint32_t>;
+  std::map<std::pair<OutputOrNodes, int64_t>, Doubted> doubted;  // by the second in which they fell due
 };
 
 inline void raise_to(Duration& worst, Duration value) { worst = std::max(worst, value); }

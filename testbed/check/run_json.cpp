@@ -155,11 +155,16 @@ EventInfo event_in(const Json& json) {
 }
 
 Json json_of(const ProcessUse& use, size_t /*index*/) {
-  return {{"role", use.role}, {"index", use.index}, {"cpu_s", use.cpu_s}, {"peak_rss_mb", use.peak_rss_mb}};
+  return {{"role", use.role},
+          {"index", use.index},
+          {"cpu_s", use.cpu_s},
+          {"peak_rss_mb", use.peak_rss_mb},
+          {"full_seconds", use.full_seconds}};
 }
 
 ProcessUse process_in(const Json& json) {
-  return {json.at("role"), json.at("index"), json.at("cpu_s"), json.at("peak_rss_mb")};
+  return {json.at("role"), json.at("index"), json.at("cpu_s"), json.at("peak_rss_mb"),
+          json.value("full_seconds", std::vector<uint32_t>())};
 }
 
 template <class T>

@@ -54,6 +54,7 @@ struct ProcessUse {
   uint32_t index = 0;
   double cpu_s = 0;  // during the capture
   double peak_rss_mb = 0;
+  std::vector<uint32_t> full_seconds;  // of the capture, in which its main loop was seldom idle
 };
 
 struct Share {

@@ -7,6 +7,7 @@ namespace {
 
 // A loop that waits this much of a second for a core misses deadlines through no fault of the show's design.
 constexpr double kStarvedWait = 0.25;
+constexpr double kFullLoop = 0.8;
 constexpr double kHalf = 0.5;
 constexpr double kNineTenths = 0.9;
 
@@ -24,16 +25,28 @@ std::string spread_of(const std::vector<double>& rising) {
 }  // namespace
 
 void LoadReport::add_sample(TrueTime at, std::map<PartId, Effort> efforts) {
+  const TrueTime first = first_sampled_at_.value_or(at);
+  first_sampled_at_ = first;
   const auto cores = [&](Duration spent) { return to_seconds(spent) / to_seconds(at - sampled_at_); };
   for (const auto& [part, now] : efforts) {
     const auto earlier = sample_.find(part);
     if (earlier == sample_.end() || earlier->second.process != now.process) continue;
     const Effort& before = earlier->second;
     spans_[part].push_back({cores(now.all - before.all), cores(now.kernel - before.kernel),
-                            cores(now.loop - before.loop), cores(now.loop_wait - before.loop_wait)});
+                            cores(now.loop - before.loop), cores(now.loop_wait - before.loop_wait),
+                            sampled_at_ - first});
   }
   sampled_at_ = at;
   sample_ = std::move(efforts);
+}
+
+std::vector<uint32_t> LoadReport::full_seconds(PartId part) const {
+  std::vector<uint32_t> seconds;
+  if (!spans_.contains(part)) return seconds;
+  for (const Span& span : spans_.at(part)) {
+    if (span.loop + span.loop_wait >= kFullLoop) seconds.push_back(static_cast<uint32_t>(span.began / 1s));
+  }
+  return seconds;
 }
 
 std::vector<std::string> LoadReport::lines() const {

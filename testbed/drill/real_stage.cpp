@@ -247,7 +247,7 @@ std::vector<ProcessUse> RealStage::process_use() const {
       return uses.contains(id) ? uses.at(id).cpu_time : 0ns;
     };
     processes.push_back({std::string(part.role()), part.index, to_seconds(cpu_at(use_at_end_) - cpu_at(use_at_start_)),
-                         static_cast<double>(use.peak_rss_bytes) / kMega});
+                         static_cast<double>(use.peak_rss_bytes) / kMega, load_.full_seconds(part)});
   }
   return processes;
 }

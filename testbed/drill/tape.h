@@ -39,7 +39,7 @@ using TapedFailure = Taped<TapeEntry::failure, std::string>;
 struct TapeClosing {
   static constexpr auto kType = TapeEntry::closing;
   struct Use : ProcessUse {
-    FRAMEALIGN_FIELDS(role, index, cpu_s, peak_rss_mb)
+    FRAMEALIGN_FIELDS(role, index, cpu_s, peak_rss_mb, full_seconds)
   };
   std::vector<Use> processes;
   ReferenceError reference;

@@ -275,6 +275,21 @@ TEST(Checker, AnOutageIsNoReasonToShed) {
   EXPECT_TRUE(accepts_shed(event("throttle", "output:0", 10, "mbps = 24")));
 }
 
+TEST(Checker, AFullLoopMakesAReasonTrueButExcusesNoFrame) {
+  const auto breaches = [](const std::string& role, uint32_t full_second, GapReason reason = GapReason::shed) {
+    IdealShow show = show_with();
+    show.processes = {{.role = role, .full_seconds = {full_second}}};
+    show.replace_with_gap(kLive, 2, 600, 659, reason);
+    return breaches_of(show);
+  };
+  EXPECT_THAT(breaches("node", 10), ElementsAre("withheld"));
+  EXPECT_THAT(breaches("node", 5), UnorderedElementsAre("withheld", "mismarked"));
+  EXPECT_THAT(breaches("node", 14), UnorderedElementsAre("withheld", "mismarked"));
+  EXPECT_THAT(breaches("output", 10), UnorderedElementsAre("withheld", "mismarked"));
+  EXPECT_THAT(breaches("output", 10, GapReason::slow_output), ElementsAre("withheld"));
+  EXPECT_THAT(breaches("node", 10, GapReason::slow_output), UnorderedElementsAre("withheld", "mismarked"));
+}
+
 TEST(Checker, ASecondFailureGetsTwoSecondsOnceTheFirstNodeIsReady) {
   EXPECT_TRUE(excuses_withholding(event("pause", "node:0", 8) + event("kill", "node:1", 9.5)));
   EXPECT_FALSE(excuses_withholding(event("pause", "node:0", 5) + event("kill", "node:1", 6.5)));

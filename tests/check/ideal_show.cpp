@@ -114,7 +114,7 @@ Verdict IdealShow::judge(const std::optional<std::filesystem::path>& record) {
     audit->advance(now);
     if (audit->drained() && !drained_after) drained_after = now - end;
   }
-  return audit->finish(now, {});
+  return audit->finish(now, processes);
 }
 
 }  // namespace framealign

@@ -36,7 +36,8 @@ class IdealShow {
   Plan plan;
   std::vector<Captured> frames;                  // in the order of their hand-over
   std::vector<std::vector<OutputBatch>> groups;  // by output
-  std::optional<Duration> drained_after;         // from the end of capture, as found by judge()
+  std::vector<ProcessUse> processes;
+  std::optional<Duration> drained_after;  // from the end of capture, as found by judge()
 
  private:
   void capture(const CameraPlan& camera);

@@ -19,6 +19,7 @@ TEST(LoadReport, ANodeHasItsMeanAndItsWorstSecond) {
   report.add_sample(TrueTime(12s), {{kNode, {7, 9s, 2s, 5100ms, 1100ms}}});
   EXPECT_THAT(report.lines(), ElementsAre("node 0: 2.00 cores, 25% in the kernel; at most 3.00 in a second, with its "
                                           "loop 90% busy and 10% waiting for a core"));
+  EXPECT_THAT(report.full_seconds(kNode), ElementsAre(1));
 }
 
 TEST(LoadReport, ARestartIsNoSpan) {
