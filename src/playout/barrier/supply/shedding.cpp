@@ -230,6 +230,11 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
   if (!flowing) stood_still_at_ = now;
   links.interrupted |= now > std::exchange(reviewed_at_, now) + kOwnPause || doubling_.lately(now) ||
                        now <= stood_still_at_ + kRoundTripsToRecover * links.round_trip;
+  measure_waits(links, now);
+  return links;
+}
+
+void Shedding::measure_waits(CameraBudget::Links& links, MachineTime now) const {
   links.to_spare = kMaxLiveAge;
   // Others' queue delays the frames, but lets them all through.
   const bool is_starved =
@@ -244,7 +249,6 @@ CameraBudget::Links Shedding::measure_links(Feeds& feeds, MachineTime now) {
     links.behind = std::max(links.behind, wait);
     links.path_is_behind = links.path_is_behind || (wait >= CameraBudget::kFull && !source->waits_only_for_cpu(now));
   }
-  return links;
 }
 
 // Left to themselves, the links overfill the queue that they share, and some starve. So each gets what its cameras

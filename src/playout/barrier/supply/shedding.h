@@ -21,6 +21,7 @@ class Shedding {
  private:
   void rank_cameras(Feeds& feeds, MachineTime now);
   CameraBudget::Links measure_links(Feeds& feeds, MachineTime now);
+  void measure_waits(CameraBudget::Links& links, MachineTime now) const;  // of the cameras that it keeps
   bool has_no_room_for_second_copies(Feeds& feeds, MachineTime now);
   bool no_store_could_be_quicker(Feeds& feeds, const CameraBudget::Links& links, MachineTime now) const;
   void share_pace(Feeds& feeds, MachineTime now) const;
