@@ -372,7 +372,9 @@ void CameraAudit::check_late_mark(const Fact& fact) {
       ledger_.air().was_yet_to_take_over(fact, due))
     return;
   if (faults_.cluster().trouble.overlaps({due, due + ledger_.period()})) return;  // the next group says `blind`
-  if (ledger_.clock_in_doubt(waiting) || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
+  const bool may_be_unsynced =
+      ledger_.clock_in_doubt(waiting) || faults_.may_lack_a_clear_path(ledger_.camera(), waiting);
+  if (may_be_unsynced || output_.faults.trouble.overlaps({due, due + kHandOverSlack})) return;
   findings_.report(Breach::mismarked, due, "{} left its encoder after it was due, but no group marked the camera late",
                    describe(fact));
 }
@@ -490,7 +492,7 @@ std::string_view CameraAudit::objection_to(GapReason reason, const Fact& fact, c
     case GapReason::unsynced:
       // An output that was out of touch may not yet have heard of a new era.
       return unless(ledger_.clock_in_doubt(until_named) ||
-                        faults_.may_wait_for_a_clear_conductor(ledger_.camera(), until_named) ||
+                        faults_.may_lack_a_clear_path(ledger_.camera(), until_named) ||
                         (output_was_out && faults_.cluster().trouble.overlaps({{}, due})),
                     "nothing was wrong with its clock");
     case GapReason::agent_overflow:

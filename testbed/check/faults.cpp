@@ -579,7 +579,9 @@ bool Faults::had_to_lock_again(uint32_t camera, Span span) const {
   return machines_[run_.cameras[camera].machine].deaths.overlaps(span) || cluster_.trouble.overlaps(span);
 }
 
-bool Faults::may_wait_for_a_clear_conductor(uint32_t camera, Span span) const {
+bool Faults::may_lack_a_clear_path(uint32_t camera, Span span) const {
+  const std::optional<Span> fault = run_.has_buildings ? cluster_.one_node.last_overlap(span) : std::nullopt;
+  if (fault && machines_[run_.cameras[camera].machine].deaths.overlaps({fault->from, span.until})) return true;
   return std::ranges::any_of(cluster_.queues | std::views::values, [&](const NarrowLink& link) {
     return link.floor_at(span.from) > 0ns && had_to_lock_again(camera, {link.floor_since(span.from), span.until});
   });

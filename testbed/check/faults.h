@@ -99,8 +99,9 @@ class Faults {
   bool coasted_too_long(uint32_t camera, Span span) const;
   Duration floor_at_every_node(TrueTime time) const;
   bool could_not_lock(uint32_t camera, Span span) const;
-  // Whether its clock has had to lock again while some node, which may conduct, stands behind a queue.
-  bool may_wait_for_a_clear_conductor(uint32_t camera, Span span) const;
+  // Whether its clock has had to lock again while some node, which may conduct, stands behind a queue, or while
+  // its own building may have no node.
+  bool may_lack_a_clear_path(uint32_t camera, Span span) const;
   // Whether a machine is back during `span` that was away while the time may have jumped.
   bool may_bring_an_earlier_era(Span span) const;
   // Whether nothing but cuts had befallen the camera's clock by `until`, and it had learnt enough to coast to `time`.
