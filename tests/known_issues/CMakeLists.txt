@@ -58,12 +58,12 @@ known_issue(seats_forget_an_added_node 3 tests/show/show_tests --gtest_also_run_
 known_issue(seat_dies_as_another_leaves 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=*/Retiring.DISABLED_*)
 known_issue(servers_need_a_nodes_key 20)
 known_issue(shrunken_uplink_breaks_a_kept_camera 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/shrunken_uplink_breaks_a_kept_camera.toml)
-known_issue(site_is_slow_to_readmit 2 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/site_is_slow_to_readmit.toml)
+known_issue(site_is_slow_to_readmit 2 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/site_is_slow_to_readmit.toml --seed 214)
 known_issue(slow_recovery_stays_out_of_groups 3 tests/capture/capture_tests --gtest_also_run_disabled_tests --gtest_filter=WrongStamps.DISABLED_AnEncoderThatTakes*)
 known_issue(small_uplink_with_a_deep_queue 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/small_uplink_with_a_deep_queue.toml)
 known_issue(srt_takes_altered_packets 30)
 known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-output-has-one-silent-link.toml --explore 20 --seed 1 --no-shrink --stop-at-first --jobs 1)
-known_issue(throttled_node_withholds_at_the_start 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_node_withholds_at_the_start.toml)
+known_issue(throttled_node_withholds_at_the_start 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_node_withholds_at_the_start.toml --seed 206)
 known_issue(throttled_outputs_shed_through_faults 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_outputs_shed_through_faults.toml)
 
 # Drawn shows whose causes are not known yet.
