@@ -27,6 +27,7 @@ constexpr Duration kThriftStep = 5ms;      // rounds of all links begin at multi
 // TCP notices a loss by the packets that follow it, or else only after a long timeout.
 constexpr Duration kPulseOnLossyLink = 15ms;
 constexpr Duration kUsualHoldUp = 15ms;    // of a process that has CPU enough
+constexpr int kTurnsToLeave = 4;           // for a frame that waits for its lane's report
 constexpr Duration kLongestQueue = 150ms;  // of a link that is still moving
 // A reader sheds for a lasting queue of 100 ms, which others' delay on the path must not amount to.
 constexpr Duration kUntoldDelay = LinkMeter::kOthersQueue - 80ms;
@@ -127,7 +128,10 @@ Duration LiveSender::wait_for_cpu(MachineTime now) {
 bool LiveSender::lacks_cpu(MachineTime now) {
   if (store_.overload().relief() != Relief::none) return true;
   const Duration harmless = std::max(Duration(std::chrono::milliseconds(credit_.in_time_below)) / 8, kUsualHoldUp);
-  return wait_for_cpu(now) > kUsualHoldUp || (has_credit() && store_.overload().held_up(now) > harmless);
+  const Duration held_up = has_credit() ? store_.overload().held_up(now) : 0ns;
+  const bool explains_queue =
+      std::min(held_up, latest_wait()) > kUsualHoldUp && latest_wait() < kTurnsToLeave * held_up;
+  return wait_for_cpu(now) > kUsualHoldUp || held_up > harmless || explains_queue;
 }
 
 void LiveSender::offer(Subscription& subscription, const Held& held, MachineTime now) {

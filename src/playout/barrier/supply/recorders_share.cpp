@@ -14,6 +14,9 @@ constexpr double kTrickle = 0.05;     // of what the cameras need
 constexpr double kLeastPace = 50e3;
 constexpr double kLittle = 0.15;  // of what live frames get
 constexpr Duration kDoublingTime = 8s;
+// Where trains show the link to be so many times wider than its traffic, the queue was probably a node's own.
+constexpr double kAmpleRoom = 8;
+constexpr Duration kDoublingTimeWithRoom = 500ms;
 
 bool is_in_use(const ReaderLink& link, MachineTime now) { return link.subscriptions > 0 && !link.silent(now); }
 
@@ -27,7 +30,9 @@ void RecordersShare::review(Feeds& feeds, const CameraBudget::Links& links, doub
   const Duration elapsed = std::min(now - std::exchange(reviewed_at_, now), RecentRate::kWindow);
   if (!links.path_is_behind) {
     kept_up_at_ = now;
-    if (pace_ > 0) pace_ += (pace_ + need) * to_seconds(elapsed) / to_seconds(kDoublingTime);
+    const bool has_room = links.train_rate > kAmpleRoom * (arriving + pace_);
+    const Duration doubling_time = has_room ? kDoublingTimeWithRoom : kDoublingTime;
+    if (pace_ > 0) pace_ += (pace_ + need) * to_seconds(elapsed) / to_seconds(doubling_time);
     if (pace_ > 2 * (taken + need)) pace_ = 0;
   } else if (taken > 0 && now > kept_up_at_ + kLastingQueue &&
              now > lowered_at_ + RecentRate::kWindow + 2 * links.round_trip) {
