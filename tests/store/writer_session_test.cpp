@@ -86,7 +86,7 @@ TEST_F(GatheredFrames, GetAReceiptForEverySecondCommitOnceAgentsAreMany) {
   EXPECT_NEAR(receipts_in_a_second(), 50, 1);
   AgentsLink others_link;
   std::deque<WriterSession> others;
-  while (others.size() < 40)
+  while (others.size() < 130)
     others.emplace_back(*process_, *store_, relays_, catalog_, others_link, Hello{.purpose = Purpose::publish},
                         nullptr);
   EXPECT_NEAR(receipts_in_a_second(), 25, 1);

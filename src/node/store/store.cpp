@@ -12,7 +12,6 @@ namespace {
 
 constexpr Duration kDemandInterval = 100ms;
 constexpr Duration kOwnPause = 1s;
-constexpr size_t kFewWriters = 32;
 constexpr size_t kManyWriters = 128;
 
 }  // namespace
@@ -37,8 +36,7 @@ uint64_t Store::add_writer(Writer& writer) {
   return last_writer_;
 }
 
-// In a large show an agent brings a frame or two to a commit, and its read and receipt cost more than the frames.
-Duration Store::receipt_interval() const { return kCommitInterval * (writers_.size() > kFewWriters ? 2 : 1); }
+// In a large cluster an agent brings a frame or two to a commit, and its read and receipt cost more than the frames.
 Duration Store::intake_interval() const { return kCommitInterval * (writers_.size() > kManyWriters ? 2 : 1); }
 
 void Store::tell_writer(uint64_t writer, uint32_t slot, Position position, bool saved) {

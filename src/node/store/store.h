@@ -36,8 +36,8 @@ class Store : public LiveStore, private Ring::Observer {
   Store(Host& host, Disk& disk, size_t memory_bytes, std::function<void(Result<>)> on_recovered, RingOwner owner = {});
 
   uint64_t add_writer(Writer& writer);
-  Duration intake_interval() const;   // how often it reads an agent whose frames nobody waits for
-  Duration receipt_interval() const;  // how often it answers an agent, unless somebody is in a hurry
+  // How often it answers an agent that is in no hurry, and reads one whose frames nobody waits for.
+  Duration intake_interval() const;
   void remove_writer(uint64_t id) { writers_.erase(id); }
   void note_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot);
   void forget_sender(const StoredCamera& camera, uint64_t writer, uint32_t slot);

@@ -286,15 +286,15 @@ void WriterSession::on_forgotten(uint32_t slot, Range entries) { append_range(re
 
 Duration WriterSession::answer_interval() const {
   const bool can_wait = from_agent_ && last_heard_ >= hurry_until_ && !receipt_.in_haste;
-  return can_wait ? store_.receipt_interval() : Store::kCommitInterval;
+  return can_wait ? store_.intake_interval() : Store::kCommitInterval;
 }
 
 void WriterSession::on_commit() {
   if (!expected_.empty()) confirm_expected();
   if (receipt_.saved.empty()) return;
   const Duration interval = answer_interval();
-  if (interval == Store::kCommitInterval || host_.now() >= last_receipt_ + interval - Store::kCommitInterval / 2)
-    send_receipt();
+  const bool may_be_too_soon = interval > Store::kCommitInterval && !is_read_in_turns_;
+  if (!may_be_too_soon || host_.now() >= last_receipt_ + interval - Store::kCommitInterval / 2) send_receipt();
 }
 
 void WriterSession::on_tick(MachineTime now) {
@@ -310,10 +310,10 @@ void WriterSession::on_tick(MachineTime now) {
       receipt_.received > confirmed_ || !receipt_.saved.empty() || !receipt_.unsaved.empty() ||
       !receipt_.forgotten.empty() || receipt_.saving != wants_more() || receipt_.draining != store_.draining() ||
       (from_agent_ && (store_.gate().saves_until() || receipt_.saves_after != store_.gate().saves_after()));
-  const Duration usual_wait = std::max(store_.intake_interval(), answer_interval());
-  if (has_news && now - last_receipt_ > usual_wait + kCommitAllowance) send_receipt();
+  if (has_news && now - last_receipt_ > store_.intake_interval() + kCommitAllowance) send_receipt();
   bytes_since_tick_ = 0;
-  link_.read_every(can_wait_for_commit(now) ? store_.intake_interval() : 0ns);
+  is_read_in_turns_ = can_wait_for_commit(now);
+  link_.read_every(is_read_in_turns_ ? store_.intake_interval() : 0ns);
 }
 
 // Frames usually arrive long before a live output asks for them. Reading them all at once, just before the commit,

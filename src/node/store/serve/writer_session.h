@@ -98,6 +98,7 @@ class WriterSession : public Session, private Store::Writer {
   MachineTime hurry_until_;
   MachineTime last_heard_;
   MachineTime last_receipt_;
+  bool is_read_in_turns_ = false;  // which spaces its receipts by itself
   bool quiet_ = false;
   bool silent_ = false;
 };
