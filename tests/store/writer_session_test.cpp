@@ -76,7 +76,17 @@ TEST_F(GatheredFrames, AreSavedThoughTheOneThatWasToFollowNeverComes) {
   EXPECT_EQ(link_.confirmed[0].size(), 1);
 }
 
+struct WaitingReader final : StoredCamera::Watcher {
+  void on_entry(Position /*position*/, const Held& /*held*/, MachineTime /*now*/) override {}
+  void on_dropped(Range /*range*/) override {}
+  void on_presence() override {}
+  bool in_a_hurry() const override { return true; }
+};
+
 TEST_F(GatheredFrames, GetAReceiptForEverySecondCommitOnceAgentsAreMany) {
+  WaitingReader reader;  // so they are read as they come
+  camera_->watchers = {&reader};
+  camera_->watchers_at_end = 1;
   auto receipts_in_a_second = [&, index = uint64_t{0}]() mutable {
     link_.receipts = 0;
     for (int frame = 0; frame < 100; ++frame, world_.run_for(10ms)) EXPECT_TRUE(take_frame(index++, false));
@@ -93,6 +103,7 @@ TEST_F(GatheredFrames, GetAReceiptForEverySecondCommitOnceAgentsAreMany) {
   SendScheduler::Flow in_haste(store_->wires().toward(link_), [] { return LinkFacts{}; }, [] {});
   in_haste.note_haste(true, process_->now());
   EXPECT_NEAR(receipts_in_a_second(), 50, 2);
+  camera_->watchers.clear();
 }
 
 }  // namespace

@@ -54,6 +54,13 @@ Duration wait_on(const ReaderLink& link, MachineTime now, Duration others_queue 
   return std::max(link.figures().queue, link.extra_lag(now) - others_queue - repairs);
 }
 
+void note_wait_at(const ReaderLink* source, CameraBudget::Links& links, Duration others_queue, MachineTime now) {
+  if (source == nullptr || !source->flowing(now)) return;
+  const Duration wait = wait_on(*source, now, others_queue);
+  links.behind = std::max(links.behind, wait);
+  if (wait >= CameraBudget::kFull && !source->waits_only_for_cpu(now)) links.path_is_behind = true;
+}
+
 // What it brings then says nothing of what its path could carry.
 bool is_held_by_pace(const ReaderLink& link, MachineTime now) {
   return link.pace > 0 && wait_on(link, now) >= CameraBudget::kFull &&
@@ -243,11 +250,7 @@ void Shedding::measure_waits(CameraBudget::Links& links, MachineTime now) const 
   for (const Feed* feed : ranked_) {
     if (feed->supply.shed()) continue;
     if (feed->to_spare > 0ns) links.to_spare = std::min(links.to_spare, feed->to_spare);
-    const ReaderLink* source = feed->supply.source();
-    if (source == nullptr || !source->flowing(now)) continue;
-    const Duration wait = wait_on(*source, now, others_queue);
-    links.behind = std::max(links.behind, wait);
-    links.path_is_behind = links.path_is_behind || (wait >= CameraBudget::kFull && !source->waits_only_for_cpu(now));
+    note_wait_at(feed->supply.source(), links, others_queue, now);
   }
 }
 
