@@ -13,17 +13,23 @@ constexpr double kLargestDriftChangePpm = 100;  // past this a clock may rightly
 constexpr double kAmpleNodeMbps = 25000;
 constexpr size_t kMostReported = 5;
 
+bool may_be_a_seat(const Plan& plan, const Target& target) {
+  return target.kind == TargetKind::node &&
+         (target.selection != Selection::numbers || target.first < seats_for(plan.first_nodes));
+}
+
 // A wiped seat has no vote until a majority admits it. With another seat gone there may be none, until an operator
 // promotes a node. That holds until the lost seat has passed to a spare node.
-bool wipe_may_cost_the_majority(const Plan& plan, Duration lost_at) {
+bool wipe_may_cost_the_majority(const Plan& plan, const Target& lost, Duration lost_at) {
   constexpr Duration kAdmittedWithin = 3s;
   constexpr Duration kSeatPassesWithin = 35s;
   const uint32_t seats = seats_for(plan.first_nodes);
-  if (seats > 3 && !plan.scenario.cluster.racks) return false;
+  if (!may_be_a_seat(plan, lost) || (seats > 3 && !plan.scenario.cluster.racks)) return false;
   return std::ranges::any_of(plan.events, [&](const PlannedEvent& wipe) {
     const Target& target = wipe.event.target;
-    const bool may_be_a_seat = target.selection != Selection::numbers || target.first < seats;
-    return target.kind == TargetKind::node && may_be_a_seat && wipe.event.disk == DiskFate::empty && wipe.length &&
+    const bool is_the_lost_one =
+        target.selection == Selection::numbers && lost.selection == Selection::numbers && target.first == lost.first;
+    return may_be_a_seat(plan, target) && !is_the_lost_one && wipe.event.disk == DiskFate::empty && wipe.length &&
            wipe.at + *wipe.length + kAdmittedWithin > lost_at &&
            (plan.first_nodes == seats || wipe.at < lost_at + kSeatPassesWithin);
   });
@@ -40,7 +46,7 @@ bool calm_at_the_end(const Plan& plan) {
                         event.kind == EventKind::change_drift || event.kind == EventKind::unplug;
     if (passes && event.kind != EventKind::drain_node) continue;
     if (event.target.kind != TargetKind::node) return false;
-    if (event.kind != EventKind::drain_node && wipe_may_cost_the_majority(plan, at)) return false;
+    if (event.kind != EventKind::drain_node && wipe_may_cost_the_majority(plan, event.target, at)) return false;
     const bool is_named = event.target.selection == Selection::numbers;
     if (!is_named || domains_lost.insert(domain_of(event.target.first, plan.scenario.cluster.racks)).second)
       ++nodes_lost;

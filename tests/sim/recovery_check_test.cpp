@@ -38,12 +38,12 @@ TEST(RecoveryCheck, AsksNothingWhenTheLastFaultIsRecent) {
 }
 
 TEST(RecoveryCheck, NorWhenASeatIsWipedBeforeOneThatIsGoneCanHavePassedToASpare) {
-  const auto asks = [](int nodes, int wiped_at) {
+  const auto asks = [](int nodes, int wiped_at, int lost = 0) {
     const std::string text = fmt::format(
         "duration_s = 90\n[cluster]\nnodes = {}\n[[machines]]\ncameras = 1\n[[outputs]]\n"
-        "[[events]]\nat_s = 20\ndo = 'kill'\ntarget = 'node:0'\n"
+        "[[events]]\nat_s = 20\ndo = 'kill'\ntarget = 'node:{}'\n"
         "[[events]]\nat_s = {}\ndo = 'kill'\ntarget = 'node:1'\nfor_s = 1\ndisk = 'empty'",
-        nodes, wiped_at);
+        nodes, lost, wiped_at);
     const Plan plan = make_plan(parse_scenario(text, "test").value());
     return !RecoveryCheck(plan, TrueTime()).failures().empty();
   };
@@ -52,6 +52,8 @@ TEST(RecoveryCheck, NorWhenASeatIsWipedBeforeOneThatIsGoneCanHavePassedToASpare)
   EXPECT_FALSE(asks(4, 30));
   EXPECT_TRUE(asks(4, 60));
   EXPECT_TRUE(asks(5, 30));
+  EXPECT_TRUE(asks(4, 30, 3)) << "the lost node had no seat";
+  EXPECT_TRUE(asks(3, 18, 1)) << "the wiped seat is the one that is then lost";
 }
 
 }  // namespace
