@@ -43,6 +43,18 @@ class BlankDisks : public Cluster {
     }
     run_for(15s);
   }
+
+  void expect_no_conductor_beside_the_heirs() {
+    ASSERT_NO_FATAL_FAILURE(pass_every_seat_to_an_heir());
+    const TestNode* heir = leader();
+    for (size_t seat = 0; seat < seats.size(); ++seat) {
+      for (size_t other = seats.size(); other < nodes.size(); ++other)
+        nodes[seat].computer.cut_off_from(nodes[other].computer);
+      restart_wiped(nodes[seat]);
+    }
+    run_for(15s);
+    EXPECT_EQ(leader(), heir);
+  }
 };
 
 TEST_P(BlankDisks, FoundAClusterOnTheNewestProtocolButLeaveAnOlderClustersAsItIs) {
@@ -103,16 +115,12 @@ TEST_P(BlankDisks, SeatsThatHaveAllLeftAndStartAgainEmptyJoinTheirHeirs) {
 }
 
 TEST_P(BlankDisks, SeatsThatAreCutOffFromTheirHeirsElectNoSecondConductor) {
-  ASSERT_NO_FATAL_FAILURE(pass_every_seat_to_an_heir());
-  const TestNode* heir = leader();
-  for (size_t seat = 0; seat < seats.size(); ++seat) {
-    for (size_t other = seats.size(); other < nodes.size(); ++other)
-      nodes[seat].computer.cut_off_from(nodes[other].computer);
-    nodes[seat].may_found = false;  // the permit is withdrawn
-    restart_wiped(nodes[seat]);
-  }
-  run_for(15s);
-  EXPECT_EQ(leader(), heir);
+  for (TestNode& seat : nodes) seat.may_found = false;  // the permit is withdrawn
+  expect_no_conductor_beside_the_heirs();
+}
+
+TEST_P(BlankDisks, DISABLED_NorDoThoseWhoseKeysNeverHeardThatTheClusterHadBegun) {
+  expect_no_conductor_beside_the_heirs();
 }
 
 TEST_P(BlankDisks, AWipedSeatThatHearsEverySeatStillDoesNotBackAReplacedOne) {

@@ -56,6 +56,7 @@ known_issue(recorders_pause_behind_congested_nodes 10 framealign sim ${CMAKE_CUR
 known_issue(replay_lacks_a_rough_camera 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=RoughFrames.DISABLED_*)
 known_issue(seats_forget_an_added_node 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=Keepsakes.DISABLED_*)
 known_issue(seat_dies_as_another_leaves 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=*/Retiring.DISABLED_*)
+known_issue(second_conductor_beside_the_heirs 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=*/BlankDisks.DISABLED_*)
 known_issue(servers_need_a_nodes_key 20)
 known_issue(shrunken_uplink_breaks_a_kept_camera 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/shrunken_uplink_breaks_a_kept_camera.toml)
 known_issue(site_is_slow_to_readmit 2 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/site_is_slow_to_readmit.toml --seed 214)
@@ -65,5 +66,3 @@ known_issue(srt_takes_altered_packets 30)
 known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-output-has-one-silent-link.toml --explore 20 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(throttled_node_withholds_at_the_start 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_node_withholds_at_the_start.toml --seed 206)
 known_issue(throttled_outputs_shed_through_faults 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_outputs_shed_through_faults.toml)
-
-# Drawn shows whose causes are not known yet.
