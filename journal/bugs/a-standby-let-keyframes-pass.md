@@ -13,6 +13,8 @@ We printed what the standby knew at each of its keyframes.
 
 Both went in together, and the last column is by the traces. Seeds 110600227 and 120600198 pass too, and were not traced.
 
+A pause first counted as recurring only within 2 s. A network that flapped every 1.9 s then put a standby on air needlessly (seed 131100076), so it is now remembered for about 2 s more. With 10 s, seed 5200054 let its keyframe pass again.
+
 ## Test
 `standby-takes-over-while-disks-are-full`, `standby-takes-over-after-a-nodes-pause` and `AirWatch.APauseOfThePathIsUsualOnlyIfItRecurs`.
 

@@ -43,7 +43,7 @@ TEST(AirWatch, AStoreThatStandsInForAnotherMissesTheSourceAsSoon) {
 }
 
 // The source sends a frame every 20 ms, and each of `held` holds that many up on their way.
-bool is_missed_within_100_ms_after(std::initializer_list<int> held) {
+bool is_missed_within_100_ms_after(std::initializer_list<int> held, int frames_before_each = 10) {
   MachineTime now(100s);
   AirWatch watch;
   watch.start(now);
@@ -53,6 +53,7 @@ bool is_missed_within_100_ms_after(std::initializer_list<int> held) {
   };
   arrive(150, 20ms);
   for (const int frames : held) {
+    arrive(frames_before_each, 20ms);
     now += frames * 20ms;
     arrive(frames, 0ms);
     arrive(10, 20ms);
@@ -63,6 +64,7 @@ bool is_missed_within_100_ms_after(std::initializer_list<int> held) {
 TEST(AirWatch, APauseOfThePathIsUsualOnlyIfItRecurs) {
   EXPECT_TRUE(is_missed_within_100_ms_after({15}));
   EXPECT_FALSE(is_missed_within_100_ms_after({15, 15}));
+  EXPECT_FALSE(is_missed_within_100_ms_after({15, 15}, 100));
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kBeyondUsual = 30ms;
 constexpr Duration kLongestUsualPause = 500ms;
 constexpr Duration kSpan = 1s;
+constexpr Duration kRecursWithin = 1s;  // of leaving those spans
 
 }  // namespace
 
@@ -37,6 +38,10 @@ void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
   reached_ = header.bundle_time + (header.bundle_size - 1) * header.rate.period();
   has_ended_ = header.kind == EntryKind::end;
   if (now - span_began_ >= kSpan) {
+    if (before_.longest >= longest_earlier_ || now - longest_earlier_at_ > kRecursWithin) {
+      longest_earlier_ = before_.longest;
+      longest_earlier_at_ = now;
+    }
     before_ = std::exchange(pauses_, {});
     span_began_ = now;
   }
@@ -47,7 +52,8 @@ void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
 
 Duration AirWatch::usual_pause() const {
   return std::max({pauses_.own, before_.own, pauses_.next_longest, before_.next_longest,
-                   std::min(pauses_.longest, before_.longest)});
+                   std::min(pauses_.longest, before_.longest),
+                   std::min(std::max(pauses_.longest, before_.longest), longest_earlier_)});
 }
 
 bool AirWatch::is_silent(MachineTime now) const {

@@ -35,6 +35,8 @@ class AirWatch {
   MachineTime span_began_;
   Pauses pauses_;  // in this span
   Pauses before_;
+  Duration longest_earlier_{};  // before those two spans
+  MachineTime longest_earlier_at_;
 };
 
 }  // namespace framealign
