@@ -157,6 +157,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [The multiview](a-multiview-from-reels.md) | Browsers read shared reels, and the page keeps the clock |
 | [HTTP](http-without-a-server-library.md) | A parser, not a server library |
 | [CPU](cpu-for-a-show.md) | Let input gather, read in large blocks, and pass payloads by reference |
+| [What a link costs a node](what-a-link-costs.md) | A crowded node makes fewer rounds, receipts and reports, and a small show keeps its quick ones |
 | [What a lane costs](what-a-lane-costs.md) | Fewer packets and reports, and all its sockets' work on other threads |
 | [Cheap encryption](cheap-encryption.md) | Keep each link's own keys, with a faster cipher and no copies, and do not encrypt a frame once for all |
 | [Threads](threads-for-large-shows.md) | Logic keeps one thread, and hands large writes to others |
