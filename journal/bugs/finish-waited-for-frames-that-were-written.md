@@ -18,5 +18,8 @@ The third first looked like two estimates of a jump that differ, for which the r
 - A used folder could simply not take on what it has passed over. But a camera whose files have not begun can still be written, and those frames would then be in no folder.
 - A replaced recording could stop waiting for a dead machine's last frames while one node is silent, since each acknowledged frame had two copies. That would end 4 of the 7 open holds that we traced. But if the node returned with more, no recorder would be left to write them. Retiring the node ends the wait.
 
-## What is left
-A pattern cannot leave out one camera, so a hold that a folder's pattern spans is still never released.
+## Where a pattern spans it
+A pattern cannot leave out one camera. So at first, a passed-over hold that the folder's own pattern spanned was marked never to be released.
+Now the folder's hold spells the pattern out for that time, once it is written: it names each camera that it has, but for the one passed over. Until then it does not say that its files reach that far. The mark is gone. `Copying.APatternClaimsNothingOfACameraThatItsFolderHasPassedOver` tests it, since the simulator's edits never turn names into a pattern.
+
+A node could have skipped the folder's hold instead, since the other's id follows from it. But a renamed recording has a new id and the same claim, which would have given a false "safe".

@@ -9,6 +9,7 @@
 #include "base/wire/owed.h"
 #include "made_ledger.h"
 #include "playout/copier/memory_folder.h"
+#include "playout/copier/passed_over.h"
 #include "testbed/world/world.h"
 
 namespace framealign {
@@ -98,6 +99,33 @@ TEST_F(Copying, ACalmShowWritesNoChunk) {
   EXPECT_THAT(reels_of("cam.audio"), ElementsAre("1:0-593"));
   EXPECT_EQ(ledger.entries_fetched, 590 + 593);
   EXPECT_EQ(folder.chunk_bytes_written(), 0);
+}
+
+// The nodes release another hold once some recording's debts, up to where it has written, include that hold's.
+TEST_F(Copying, APatternClaimsNothingOfACameraThatItsFolderHasPassedOver) {
+  options.passed_over = {{"cam", kStart, kStart + 2s}};
+  start();
+  const auto written = [this] {
+    const Hold hold = copier->hold();
+    return between(debts_of(hold), {}, std::max(hold.written_through, hold.heard_through));
+  };
+  EXPECT_THAT(without({{"cam3", kStart}}, debts_of(copier->hold())), IsEmpty());
+  for (const char* log : {"cam", "cam2"}) add_run(log, 1, 40, {.has_ended = true});
+  for (int second = 0; second < 15; ++second) {
+    run_for(1s);
+    EXPECT_EQ(without(options.passed_over, written()), options.passed_over);
+  }
+  EXPECT_THAT(without({{"cam2", kStart, kStart + 4s}, {"cam*", kStart + 2s, kStart + 4s}}, written()), IsEmpty());
+}
+
+TEST(PassedOver, AHoldClaimsNoneOfItWhileASilentMachineMayBringMoreOfThatTime) {
+  Hold hold = hold_for({{"cam*", kStart}}, false, HoldState::recording);
+  hold.written_through = kStart + 1s;
+  hold.heard_through = kStart + 20s;
+  hold.behind = {{"*", hold.written_through, hold.heard_through, 7}};
+  disown(hold, {{"cam", kStart + 5s, kStart + 7s}}, {"cam", "cam2"});
+  EXPECT_EQ(hold.heard_through, kStart + 5s);
+  EXPECT_THAT(without({{"cam3", kStart + 5s}}, debts_left_by(hold, {})), IsEmpty());
 }
 
 TEST_F(Copying, WhatLiesBehindAHoleIsKeptAtOnceAndWrittenInOrderThroughACrash) {

@@ -3,6 +3,7 @@
 
 #include "base/wire/owed.h"
 #include "playout/copier/copier.h"
+#include "playout/copier/passed_over.h"
 
 // What a copier tells the nodes.
 namespace framealign {
@@ -103,8 +104,7 @@ Hold Copier::hold() {
   hold.start = scope_.first_term().start;
   hold.written_through = std::max(hold.from, settled_through_);
   const auto is_usual = [&](const Term& term) { return term.since == hold.from && term.until == ClusterTime::max(); };
-  if (!std::ranges::all_of(scope_.terms(), is_usual) || !passed_over_.empty())
-    hold.debts = without(debts_of(scope_.terms()), passed_over_);
+  if (!std::ranges::all_of(scope_.terms(), is_usual) || !passed_over_.empty()) hold.debts = debts_of(scope_.terms());
   if (hold.to == end_) hold.end = end_occasion();
   std::ranges::copy(query.companions, std::back_inserter(hold.cameras));
   for (const Camera& camera : cameras_ | std::views::values)
@@ -130,6 +130,10 @@ Hold Copier::hold() {
   if (written_through_ > hold.written_through && !behind_.empty()) {
     hold.heard_through = written_through_;
     hold.behind = behind_;
+  }
+  if (!passed_over_.empty()) {
+    const auto names = cameras_ | std::views::keys;
+    disown(hold, passed_over_, {names.begin(), names.end()});
   }
   for (const Term& term : scope_.terms()) {
     if (term.untraced_from != ClusterTime{}) progress_of(hold.progress, term.cameras).missed_uncounted = true;

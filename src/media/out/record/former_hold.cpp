@@ -20,10 +20,9 @@ Result<Hold> FormerHold::read() {
   });
 }
 
-Result<> FormerHold::leave_owing(const Debts& debts, bool with_sound, bool is_claimed) {
+Result<> FormerHold::leave_owing(const Debts& debts, bool with_sound) {
   Hold hold = hold_for(debts, with_sound, HoldState::complete);
   hold.to = std::ranges::max(debts, {}, &Debt::until).until;
-  if (is_claimed) hold.written_through = hold.from;
   keeper_.give_way();  // a node may release it before it is on any disk
   keeper_.publish(std::move(hold));
   return wait_until([this] { return keeper_.is_stored() || keeper_.is_overruled() || !keeper_.refusal().empty(); });

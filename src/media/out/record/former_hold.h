@@ -15,9 +15,8 @@ class FormerHold {
   bool try_to_release();  // call it until it is true
   // These wait for the nodes.
   Result<Hold> read();  // released, if they have none
-  // The nodes release it once other files have that time, unless it `is_claimed` by a pattern of a folder that lacks
-  // it.
-  Result<> leave_owing(const Debts& debts, bool with_sound, bool is_claimed);
+  // The nodes release it once other files have that time.
+  Result<> leave_owing(const Debts& debts, bool with_sound);
 
  private:
   Result<> wait_until(const std::function<bool()>& done);

@@ -142,7 +142,7 @@ class Recorder {
     const bool is_told = word.is_open() && (is_new || word.state == HoldState::expected);
     const Debts owed = is_told ? debts_left_by(word, selection_.cameras) : Debts();
     const bool has_an_end = options_.is_retired() && word.to != Hold::kOpenEnded;
-    if (auto left = leave_what_it_has_passed(word, owed); !left) return left;
+    if (auto left = leave_what_it_has_passed(word); !left) return left;
     if (is_new) begin_afresh(word);
     if (is_new && has_an_end && !owed.empty()) state_.terms.clear();
     if (is_turned_on_again()) begin_after_the_break(owed);
@@ -211,7 +211,7 @@ class Recorder {
   }
 
   // Files cannot be given frames from before their start, so another hold keeps those, and `finish` names them.
-  Result<> leave_what_it_has_passed(const Hold& word, const Debts& owed) {
+  Result<> leave_what_it_has_passed(const Hold& word) {
     if (word.state != HoldState::expected) return {};
     Debts passed;
     for (const Term& term : state_.terms)
@@ -219,14 +219,8 @@ class Recorder {
     passed = not_among(std::move(passed), debts_of(state_.terms));
     if (passed.empty()) return {};
     std::ranges::copy(passed, std::back_inserter(state_.passed_over));
-    std::vector<Term> terms = state_.terms;
-    take_on(terms, owed, client_.reader().view());
-    const Debts claimed = without(debts_of(terms), state_.passed_over);
-    const bool is_claimed = std::ranges::any_of(passed, [&](const Debt& debt) {
-      return !between(share_of(claimed, {debt.cameras}), debt.since, debt.until).empty();
-    });
     return FormerHold(client_, hash_of(wire::encode(passed), word.id) | 1, selection_.output.name)
-        .leave_owing(passed, selection_.with_sound, is_claimed);
+        .leave_owing(passed, selection_.with_sound);
   }
 
   void begin_afresh(const Hold& word) {
