@@ -206,12 +206,19 @@ void ShowHolds::take_a_step(const View& view) {
   if (amendments_.empty()) {
     for (auto next = recordings_.begin(); next != recordings_.end();) {
       const bool is_over = !next->second.is_wanted && end_debts(next->first, next->second, view);
+      if (is_over && next->second.kind == Kind::own) note_last_word(next->first, *present);
       next = is_over ? recordings_.erase(next) : std::next(next);
     }
   }
   looking_since_.reset();
   amending_since_ = now;
   if (!amendments_.empty()) next_look_ = now;
+}
+
+void ShowHolds::note_last_word(HoldId id, ClusterTime now) {
+  const Hold& word = reader_->answer_for(id).hold;
+  if (word.version != 0 && (word.state == HoldState::complete || word.state == HoldState::released))
+    last_words_.push_back({word, now});
 }
 
 // Each is of one version. If the recorder or another gateway has spoken since, the next look begins again.

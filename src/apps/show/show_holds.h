@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "apps/show/last_words.h"
 #include "apps/show/wishes.h"
 #include "base/wire/debts.h"
 #include "cluster/links/hold_keeper.h"
@@ -44,6 +45,8 @@ class ShowHolds {
   std::vector<RecordingsWishes> wishes() const;  // for the next gateway
   void note_wishes_last(bool they_do) { do_wishes_last_ = they_do; }
   bool has_told_the_nodes() const;  // of all that the file asks for
+
+  std::vector<LastWord> take_last_words() { return std::exchange(last_words_, {}); }  // of those that are over
 
   bool may_start(HoldId recording) const;  // not before its hold says what it is owed
   // Another machine's recording is to take on some of its cameras, and that one's hold has yet to say so.
@@ -92,6 +95,7 @@ class ShowHolds {
   bool awaits_its_gateway(const Task& task) const;
   bool has_yet_to_take_on(const Task& task, const Task& former) const;
   void send_elsewhere();
+  void note_last_word(HoldId id, ClusterTime now);
   bool end_debts(HoldId id, Recording& former, const View& view);
   Debts wishes_of(const Recording& recording, const Hold& word) const;
   Debts lacked_by(HoldId id, const Recording& former) const;
@@ -114,6 +118,7 @@ class ShowHolds {
   MachineTime next_look_{};
   std::map<HoldId, Amendment> amendments_;
   MachineTime amending_since_{};
+  std::vector<LastWord> last_words_;
 };
 
 }  // namespace framealign::show

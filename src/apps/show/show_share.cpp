@@ -65,13 +65,19 @@ bool ShowShare::keep_wishes() {
   return are_saved || holds_.has_told_the_nodes();
 }
 
+void ShowShare::tend_holds(const View& view) {
+  holds_.maintain(view);
+  for (LastWord& word : holds_.take_last_words()) last_words_.keep(std::move(word));
+  last_words_.maintain(view);
+}
+
 void ShowShare::tend() {
   if (keep_wishes() && waiting_share_) follow(*std::exchange(waiting_share_, std::nullopt));
   supervisor_->tend();
   const MachineTime now = host_.now();
   if (follower_) {
     follower_->maintain(now);
-    if (follower_->in_touch()) holds_.maintain(follower_->view());  // an old view would misdate them
+    if (follower_->in_touch()) tend_holds(follower_->view());  // an old view would misdate them
   }
   if (follower_ && follower_->in_touch() && now >= next_report_) {
     next_report_ = now + kReportInterval;
@@ -124,6 +130,7 @@ void ShowShare::take_over_recordings() {
   std::ranges::transform(wished, std::back_inserter(share), &RecordingsWishes::recording);
   supervisor_->succeed(share);
   for (RecordingsWishes& each : wished) holds_.restore(std::move(each));
+  last_words_.load();
   has_taken_over_ = true;
 }
 
@@ -167,6 +174,7 @@ void ShowShare::adopt(const Plan& plan) {
             fmt::format("this machine is called {}, and has {} {}{} in {}", options_.machine, tasks.size(),
                         block_name(options_.runner), tasks.size() == 1 ? "" : "s", options_.file.string()));
   if (!has_plan_) take_over_recordings();
+  for (const Task& task : tasks | std::views::filter(is_recording)) last_words_.forget(hold_id_of(task));
   if (options_.runner == Runner::gateway) holds_.follow(tasks, plan.tasks);
   waiting_share_ = {.tasks = tasks, .standbys = plan.standbys};
   if (keep_wishes() || !has_plan_) follow(*std::exchange(waiting_share_, std::nullopt));

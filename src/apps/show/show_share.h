@@ -48,6 +48,7 @@ class ShowShare {
   void adopt(const Plan& plan);
   void follow(const Plan& share);
   bool keep_wishes();
+  void tend_holds(const View& view);
   void send_report();
 
   Shell& shell_;
@@ -60,6 +61,8 @@ class ShowShare {
   std::optional<Supervisor> supervisor_;
   std::optional<ViewFollower> follower_;
   ShowReport report_;
+  LastWords last_words_{
+      shell_, options_.last_good.string() + ".ended", {.name = options_.machine, .instance = report_.instance}};
   MachineTime began_ = host_.now();
   MachineTime next_report_{};
   bool has_plan_ = false;
