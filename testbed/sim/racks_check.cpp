@@ -83,8 +83,9 @@ void RacksCheck::take(const CaptureBatch& batch) {
 std::optional<std::string> RacksCheck::failure() const {
   for (const auto& [saved, racks] : suspects_) {
     if (!racks.empty() && was_alone(*racks.begin(), saved.heard)) continue;
-    return fmt::format("camera {} run {}: a frame from index {} on was acknowledged with copies in {} of the racks",
-                       saved.camera, saved.run, saved.first, racks.size());
+    return fmt::format(
+        "camera {} run {}: a frame from index {} on was acknowledged at {:.3f} s with copies in {} of the racks",
+        saved.camera, saved.run, saved.first, to_seconds(saved.heard.time_since_epoch()), racks.size());
   }
   return std::nullopt;
 }
