@@ -43,6 +43,18 @@ A camera that could not play even alone does not take the lesser ones with it. W
 
 In `throttled-output-has-one-silent-link`, whose link carries a twentieth of its need, that and the four-times rule took the failures from 10 of 100 seeds to 6.
 
+## Trials on a very slow link
+
+The lane's change turned `explore.small-link-keeps-what-fits` red. Its rate of failures had not moved, 3 of 180 seeds before and after, but three now lay among the 60 that CI runs. There two cameras need 4.05 Mbps of a link that brings about 4.6, and a trial of 290 ms holds only 170 KB. Frames count once they are whole, so one keyframe is a sixth of that.
+
+| Change | Failed, of 480 |
+| --- | --- |
+| None | 5 |
+| A trial goes on until 250 KB have come, for up to twice its time | 2 |
+| That, and no shedding while the wait is falling | The same 2, so only the first was kept |
+
+That is a small gain from few failures, and the show is still at the edge.
+
 ## What gained nothing
 
 In that show, a keyframe reached the source out of order, and its notice passed the source's queue. The output took the queued frames for a hole, and fetched all 14 from a link that was paced at 2 Mbps.

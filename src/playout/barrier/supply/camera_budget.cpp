@@ -19,6 +19,8 @@ constexpr Duration kTimeToDrain = 3s;  // for the part of a backlog that is past
 constexpr double kMostForDraining = 0.2;
 
 constexpr Duration kTrialTime = 290ms;
+// A frame counts only once all of it has come, so on a very slow link a trial goes on for longer.
+constexpr size_t kBytesToJudge = 250'000;
 constexpr int kRoundTripsToFollow = 2;
 constexpr Duration kTimeToFollow = 40ms;  // a new pace
 constexpr int kLastingTrials = 3;         // after which even a short wait is a shortage
@@ -108,6 +110,7 @@ bool CameraBudget::follow_trial(const Links& links, MachineTime now) {
   }
   trial_->arrived += links.arrived;
   if (now - trial_->since < kTrialTime + kRoundTripsToFollow * links.round_trip) return false;
+  if (is_short() && trial_->arrived < kBytesToJudge && now - trial_->since < 2 * kTrialTime) return false;
   const double rate = static_cast<double>(trial_->arrived) / to_seconds(now - trial_->since);
   // Anything past the pace was sent earlier, and had waited behind a lost packet.
   carried_ = {is_short() ? std::min(rate, pace_) : rate, carried_[0]};
