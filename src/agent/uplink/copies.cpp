@@ -164,13 +164,20 @@ void Copies::note_saved(const StoreLink& store) {
   if (copy != copies_.end()) *copy = {.store = &store, .connection = store.connection(), .saved = true};
 }
 
+// Closer copies are allowed for the sake of the one domain that is left, and not of one that is about to stop.
 bool Copies::saved_twice(Separation apart) const {
   static_assert(kCopies == 2);
   const auto is_saved = [](const Copy& copy) { return copy.saved && copy.valid(); };
+  const auto is_on_its_way = [](const Copy& copy) { return !copy.saved && copy.counts(false); };
+  const auto needed_between = [&](const StoreLink& one, const StoreLink& other) {
+    const bool can_do_better = one.draining() && other.draining() && std::ranges::any_of(copies_, is_on_its_way);
+    return can_do_better ? Separation::domains : apart;
+  };
   return std::ranges::any_of(copies_, [&](const Copy& one) {
     return is_saved(one) && std::ranges::any_of(copies_, [&](const Copy& other) {
              return is_saved(other) && other.store->disk() != one.store->disk() &&
-                    separation(one.store->location(), other.store->location()) >= apart;
+                    separation(one.store->location(), other.store->location()) >=
+                        needed_between(*one.store, *other.store);
            });
   });
 }
