@@ -128,6 +128,13 @@ TEST(PassedOver, AHoldClaimsNoneOfItWhileASilentMachineMayBringMoreOfThatTime) {
   EXPECT_THAT(without({{"cam3", kStart + 5s}}, debts_left_by(hold, {})), IsEmpty());
 }
 
+TEST(PassedOver, AHoldWhoseWholeTimeWasPassedOverClaimsNothing) {
+  const Debts all{{"cam", kStart, kStart + 2s}};
+  Hold hold = hold_for(all, false, HoldState::complete);
+  disown(hold, all, {"cam"});
+  EXPECT_THAT(debts_of(hold), IsEmpty());
+}
+
 TEST_F(Copying, WhatLiesBehindAHoleIsKeptAtOnceAndWrittenInOrderThroughACrash) {
   add_run("cam", 1, 100).set(25, 55, pending);
   add_run("cam2", 1, 100);

@@ -131,10 +131,8 @@ Hold Copier::hold() {
     hold.heard_through = written_through_;
     hold.behind = behind_;
   }
-  if (!passed_over_.empty()) {
-    const auto names = cameras_ | std::views::keys;
-    disown(hold, passed_over_, {names.begin(), names.end()});
-  }
+  const auto names = cameras_ | std::views::keys;
+  disown(hold, passed_over_, {names.begin(), names.end()});
   for (const Term& term : scope_.terms()) {
     if (term.untraced_from != ClusterTime{}) progress_of(hold.progress, term.cameras).missed_uncounted = true;
   }

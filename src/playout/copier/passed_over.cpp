@@ -5,6 +5,7 @@
 namespace framealign {
 
 void disown(Hold& hold, const Debts& passed_over, const std::vector<std::string>& cameras) {
+  if (passed_over.empty()) return;
   hold.debts = without(hold.debts, passed_over);
   for (const Debt& passed : passed_over) {
     for (const Debt& claim : share_of(between(hold.debts, passed.since, passed.until), {passed.cameras})) {
@@ -17,6 +18,8 @@ void disown(Hold& hold, const Debts& passed_over, const std::vector<std::string>
       hold.debts.insert(hold.debts.end(), named.begin(), named.end());
     }
   }
+  // No debts at all would stand for every camera, all the time.
+  if (hold.debts.empty()) hold.debts = {{passed_over.front().cameras, hold.from, hold.from}};
   if (hold.heard_through > hold.written_through) return;
   hold.heard_through = {};
   hold.behind.clear();
