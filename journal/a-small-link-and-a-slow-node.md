@@ -51,9 +51,10 @@ The lane's change turned `explore.small-link-keeps-what-fits` red. Its rate of f
 | --- | --- |
 | None | 5 |
 | A trial goes on until 250 KB have come, for up to twice its time | 2 |
-| That, and no shedding while the wait is falling | The same 2, so only the first was kept |
+| That, and no shedding while the wait is falling | The same 2, so it was not kept |
+| The longer trial, but only if it has not kept its pace | 1 of 240 |
 
-That is a small gain from few failures, and the show is still at the edge.
+The last is in use. Lengthening every trial slowed the return from a shortage, and left cameras shed for seconds in 2 of 30 seeds of another show. It is a small gain from few failures, and the show is still at the edge.
 
 ## What gained nothing
 

@@ -110,8 +110,10 @@ bool CameraBudget::follow_trial(const Links& links, MachineTime now) {
   }
   trial_->arrived += links.arrived;
   if (now - trial_->since < kTrialTime + kRoundTripsToFollow * links.round_trip) return false;
-  if (is_short() && trial_->arrived < kBytesToJudge && now - trial_->since < 2 * kTrialTime) return false;
   const double rate = static_cast<double>(trial_->arrived) / to_seconds(now - trial_->since);
+  // One that keeps its pace has found room, so the return from a shortage is as quick on any link.
+  const bool is_unsure = rate < kPaceReached * pace_ && trial_->arrived < kBytesToJudge;
+  if (is_unsure && now - trial_->since < 2 * kTrialTime) return false;
   // Anything past the pace was sent earlier, and had waited behind a lost packet.
   carried_ = {is_short() ? std::min(rate, pace_) : rate, carried_[0]};
   trial_.reset();
