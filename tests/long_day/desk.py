@@ -6,6 +6,7 @@ import random
 import signal
 import sys
 import threading
+import time
 import urllib.error
 import urllib.request
 from contextlib import suppress
@@ -57,12 +58,12 @@ class Desk:
     def clip(self, what: str, camera: str, start: int) -> None:
         clip = ask(what, "POST", "/clips", {"cameras": [camera], "in": start, "out": start + SPAN_US})
         path = f"/clips/{clip['id']}"
-        while clip["state"] == "cutting" and not self.stopping.wait(0.2):
+        while clip["state"] == "cutting":
+            time.sleep(0.2)
             clip = ask("look at a clip", "GET", path)
         try:
-            if not self.stopping.is_set():
-                file = ask(f"{what}: download", "GET", f"{path}/files/{camera}.mp4")
-                (self.folder / "clips" / f"{camera}.{now_s():.0f}.{start}.mp4").write_bytes(file)
+            file = ask(f"{what}: download", "GET", f"{path}/files/{camera}.mp4")
+            (self.folder / "clips" / f"{camera}.{now_s():.0f}.{start}.mp4").write_bytes(file)
         finally:
             ask("delete a clip", "DELETE", path)
 

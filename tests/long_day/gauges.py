@@ -12,6 +12,7 @@ from .frames import now_s
 from .venue import NODES, Venue
 
 EVERY_S = 10
+NODES_FILES = ("ring", "ring.catalog", "logbook")
 PARTS = 6  # of the day, for each of which a median is printed
 
 
@@ -44,7 +45,7 @@ class Gauges(threading.Thread):
                 for command, pid in framealign_children(process.pid).items():
                     yield from self.read_process(f"{name} {command}", pid)
         for node in NODES:
-            for file in (self.venue.folder / node / "data" / node).iterdir():
+            for file in (self.venue.folder / node / "data" / node / name for name in NODES_FILES):
                 with suppress(OSError):
                     yield f"{node} {file.name}", "KB on disk", file.stat().st_size // 1000
 
