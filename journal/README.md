@@ -210,6 +210,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [What exploring found](what-exploring-found.md) | The bugs, and the seeds that still fail |
 | [Frames that no gap named](frames-that-no-gap-named.md) | A run's start never passes an owed frame, and a run that vanishes is named |
 | [B-frames without their reference](b-frames-without-their-reference.md) | A bundle that has begun is finished first, and patience runs while any member serves |
+| [A long day](a-long-day.md) | An hour with 84 faults kept every frame. The catalog and its readers grow with the takes. |
 | [Each interface, timed](each-interface-timed.md) | No time grows much with the show. A new reader of the router waits longest. |
 | [Three releases compared](three-releases-compared.md) | One rule judges each from its records |
 | [One day of changes, compared](one-day-of-changes-compared.md) | Old and new at full size: fewer live frames are withheld, saving is later, and no large show holds every time |
