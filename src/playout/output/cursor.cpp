@@ -35,12 +35,19 @@ struct TrackPlaces {
   FRAMEALIGN_FIELDS(track, places)
 };
 
+struct Outwaited {
+  uint32_t track = 0;
+  ClusterTime through{};
+  FRAMEALIGN_FIELDS(track, through)
+};
+
 struct Ledgered {
   static constexpr auto kLayout = wire::Layout::growable;
   std::vector<TrackPlaces> tracks;
   HoldId hold = 0;
   uint64_t history = 0;
-  FRAMEALIGN_FIELDS(tracks, wire::kMayEnd, hold, wire::kMayEnd, history)
+  std::vector<Outwaited> outwaited;  // a live output's, since only this part of a cursor can grow
+  FRAMEALIGN_FIELDS(tracks, wire::kMayEnd, hold, wire::kMayEnd, history, wire::kMayEnd, outwaited)
 };
 
 bool take_places(ByteView bytes, Cursor& cursor) {
@@ -52,15 +59,22 @@ bool take_places(ByteView bytes, Cursor& cursor) {
     if (number >= cursor.tracks.size()) return false;
     cursor.tracks[number].places = std::move(places);
   }
+  for (const auto& [number, through] : ledgered->outwaited) {
+    if (number >= cursor.tracks.size() || !plausible_time(through)) return false;
+    cursor.tracks[number].outwaited_through = through;
+  }
   return true;
 }
 
 void append_places(std::vector<std::byte>& bytes, const Cursor& cursor) {
   Ledgered ledgered{.hold = cursor.hold, .history = cursor.history};
   for (uint32_t number = 0; number < cursor.tracks.size(); ++number) {
-    if (const auto& places = cursor.tracks[number].places) ledgered.tracks.push_back({number, *places});
+    const TrackState& track = cursor.tracks[number];
+    if (track.places) ledgered.tracks.push_back({number, *track.places});
+    if (track.outwaited_through > track.progress.last_time)
+      ledgered.outwaited.push_back({number, track.outwaited_through});
   }
-  if (!ledgered.tracks.empty() || ledgered.hold != 0) wire::append(bytes, ledgered);
+  if (!ledgered.tracks.empty() || ledgered.hold != 0 || !ledgered.outwaited.empty()) wire::append(bytes, ledgered);
 }
 
 // Without a supplement, as in the first release, a full list of runs has forgotten those before it.

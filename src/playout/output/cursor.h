@@ -103,7 +103,8 @@ struct TrackState {
   // encode_cursor() puts these after the cursor's other fields, where the first release ignores them.
   RunId forgotten_before = 0;  // `runs` no longer tells which earlier ones were named
   Lapse lapse;
-  Position wound_back_from;  // by seq, for an instant picture: that run's earlier frames must not be named again
+  Position wound_back_from;         // by seq, for an instant picture: that run's earlier frames must not be named again
+  ClusterTime outwaited_through{};  // the end of the last window that was retired with no later frame seen
   std::optional<CameraPlaces> places;  // a complete output's, which goes by them and not by `progress`
 
   bool has_lapse_ahead() const { return lapse.through > progress.last_time; }

@@ -297,7 +297,7 @@ CameraRelease::Verdict CameraRelease::judge_outside_windows(const LogWalk& walk,
   if (decodes) return {Fate::decode_only};
   // A displaced source has taken us past it, and may have settled a window that it is in.
   if (windows_.may_have_retired_any() && rules_.vouch_for(header) &&
-      header.instant < std::max(walk.progress().last_time, outwaited_through_))
+      header.instant < std::max(walk.progress().last_time, state_.outwaited_through))
     return {Fate::gap, GapReason::missed};
   return {Fate::ignore};
 }
@@ -402,14 +402,14 @@ void CameraRelease::name_with_frame(const InHand& item, GapReason reason, Group&
 // A displaced source's backlog settles the windows that it reaches. Its successor's frames of that time are still owed
 // a gap, and they are those before this seq.
 uint64_t CameraRelease::end_of_overlap(const Progress& progress, const Hole& hole) const {
-  const bool may_overlap =
-      has_standby_ || tenure_of(hole.resume.run) != tenure_of(progress.run) || outwaited_through_ > progress.last_time;
+  const bool may_overlap = has_standby_ || tenure_of(hole.resume.run) != tenure_of(progress.run) ||
+                           state_.outwaited_through > progress.last_time;
   if (!may_overlap || !windows_.may_have_retired_any() || owes_nothing() || !hole.vouched_for ||
       last_era_.value_or(hole.era) != hole.era)
     return 0;
   // So are frames that an encoder held for longer than their window waited.
-  const uint64_t later = outwaited_through_ > progress.last_time
-                             ? blame_.least_frames_between(outwaited_through_, hole.reach, hole.rate)
+  const uint64_t later = state_.outwaited_through > progress.last_time
+                             ? blame_.least_frames_between(state_.outwaited_through, hole.reach, hole.rate)
                              : most_frames_in(hole.reach - progress.last_time, hole.rate);
   return hole.resume.index - std::min(hole.resume.index, later);
 }
@@ -605,7 +605,7 @@ void CameraRelease::retire_windows(Group& group, RunId newest_run, bool blind) {
                                (instant > std::max(to, windows_.entered_era_at()) + wait && !blind &&
                                 knows_next_frame(newest_run) && (unheard_from_ >= to || !hand_.empty()));
     if (!accounted_for) return;
-    if (!is_passed && hand_.empty()) outwaited_through_ = to;
+    if (!is_passed && hand_.empty()) state_.outwaited_through = to;
     windows_.retire_first();
   }
   if (owes_nothing()) {

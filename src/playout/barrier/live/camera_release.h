@@ -137,7 +137,6 @@ class CameraRelease {
   std::optional<uint32_t> last_era_;  // of the entry before `progress`
   LastEntry last_entry_;
   bool last_was_unsynced_ = false;
-  ClusterTime outwaited_through_{};  // the end of the last window that was retired with no later frame seen
   ClusterTime marked_late_at_{};
   ClusterTime latest_missed_{};  // of the frames that the present group names as late
   std::optional<Outlook> outlook_;
