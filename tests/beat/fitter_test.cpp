@@ -308,6 +308,34 @@ TEST(Fitter, IgnoresImplausibleSamplesAndBoundsItsFamilies) {
   EXPECT_EQ(view.beats.size(), kMaxFamilies);
 }
 
+TEST(Fitter, AFamilyWhoseDormantBeatWasGivenUpGetsANewOne) {
+  const auto rate_of = [](uint32_t each) { return FrameRate{101 + 2 * each, 3}; };
+  Fitter fitter;
+  View view;
+  ClusterTime now = kStart;
+  const auto step_with = [&](const std::vector<FrameRate>& rates) {
+    for (const FrameRate rate : rates) {
+      const CameraPhase phase{rate, now - (now - kStart + 7ms) % rate.period(), kBound, Genlock::genlocked};
+      fitter.hear(samples_of(rate.frames, {1, {phase}}), now);
+    }
+    fitter.revise(view, now);
+    now += kStep;
+  };
+  std::vector<FrameRate> rates(kMaxFamilies);
+  for (uint32_t each = 0; each < kMaxFamilies; ++each) rates[each] = rate_of(each);
+  while (now < kStart + 5s) step_with(rates);
+  while (now < kStart + 150s) step_with({});
+  const FrameRate newcomer = rate_of(kMaxFamilies);
+  while (!has_beat(view, newcomer) && now < kStart + 155s) step_with({newcomer});
+
+  std::erase_if(rates, [&](FrameRate rate) { return has_beat(view, rate); });
+  ASSERT_EQ(rates.size(), 1U);
+  for (const Sharing& entry : view.sharing) EXPECT_NE(find_beat(view, entry.family), nullptr);
+  fitter = {};  // so the newcomer's sharing is not revised meanwhile
+  while (now < kStart + 170s) step_with(rates);
+  EXPECT_TRUE(has_beat(view, rates.front()));
+}
+
 TEST(FamilyPlaces, KeysThatEachHaveHalfStillMakeRoomForAThird) {
   FamilyPlaces places;
   for (uint64_t family = 0; family < kMaxFamilies; ++family) ASSERT_TRUE(places.admit(family, family % 2).has_place);

@@ -78,12 +78,18 @@ bool is_established(const View& view, uint64_t family, bool all_run_free, Cluste
   return beat != nullptr && is_settled(*beat) && !must_wake(view, family, all_run_free, now);
 }
 
+// The sharing of a beat that was given up goes too, since its family may return.
+void add_beat(View& view, uint64_t family) {
+  std::erase_if(view.sharing, [&](const Sharing& entry) { return find_beat(view, entry.family) == nullptr; });
+  view.beats.push_back({.family = family});
+}
+
 // Brings one party's beat and its sharing into line with its fit. Returns when the beat moves, if it does.
 std::optional<ClusterTime> revise_party(View& view, const Party& party, bool others_are_awake, ClusterTime now) {
   Beat& beat = *party.beat;
   const auto leader = party.leader ? std::optional(Leader{*party.leader->beat, party.leader->fit}) : std::nullopt;
   const Leader* followed = leader ? &*leader : nullptr;
-  const bool is_waking = must_wake(view, beat.family, party.fit.runs_free(), now);
+  const bool is_waking = !beat.segments.empty() && must_wake(view, beat.family, party.fit.runs_free(), now);
   if (is_waking) wake_beat(beat, party.fit, followed, now);
   const bool reaches_back = is_waking || beat.segments.empty();
   if (!reaches_back) revise_sharing(view, party.fit, is_settled(beat), now);
@@ -152,7 +158,7 @@ std::map<uint64_t, Fit> Fitter::fit_families(View& view, ClusterTime now) {
     const Beat* guide = is_new || must_wake(view, id, crowd.all_run_free(), now) ? nullptr : &*published;
     const auto fit = family.fit(crowd, guide, sharing_at(view, id, ClusterTime::max()).basis, now);
     if (!fit || (is_new && !make_room(beats, now))) continue;
-    if (is_new) beats.push_back({.family = id});
+    if (is_new) add_beat(view, id);
     fits.emplace(id, *fit);
   }
   return fits;
