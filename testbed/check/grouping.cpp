@@ -13,6 +13,7 @@ constexpr Duration kLongestPeriod = 21ms;
 constexpr Duration kTickSlack = 1ms;  // a tick may move to join another family's
 constexpr Duration kTickRounding = 10us;
 constexpr Duration kMostAllowances = 700us;  // in a bound, for a handover and for its anchors
+constexpr Duration kMostForALine = 1ms;      // the asymmetry that shows declare between two buildings
 // Nobody knows an encoder's drift before its take's second anchor, so the bound grows by about a millisecond until
 // then.
 constexpr Duration kBeforeSecondAnchor = 1s;
@@ -39,8 +40,9 @@ bool GroupingJudge::is_too_loose_for_four_windows(const CameraInfo& camera, Span
                                                   Duration unknown_drift) const {
   const Duration widest =
       kHalfWindow - kTickRounding - period_of(camera.rate) / static_cast<int64_t>(2 * kGroupsPerPeriod);
+  const bool line_explains_it = findings_.run.has_buildings && stated_bound <= widest + kMostForALine;
   return stated_bound > widest &&
-         (findings_.run.has_buildings || camera.round_trip / 2 + kMostAllowances + unknown_drift > widest ||
+         (line_explains_it || camera.round_trip / 2 + kMostAllowances + unknown_drift > widest ||
           findings_.faults.cluster().narrow_node.overlaps(span));
 }
 
