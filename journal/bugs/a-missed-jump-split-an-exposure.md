@@ -16,7 +16,7 @@ A machine that was cut off knew of no jump, and put every exposure in the former
 | The output looks at the camera's next frame | A group would wait for a later one |
 | **The agent says whether it had heard of the jump** | Chosen |
 
-A header has no room left, so that is the last bit of `capture`, which is one nanosecond. A frame that says no is `unsynced` if its interval comes within a window of the jump, as all its later frames are. Frames with no basis are an earlier release's, and are judged as before.
+That is the last bit of `capture`, which is one nanosecond. We first wrote that a header had no room left, but the kind's byte has four spare bits. Release e21027e4 refuses a header that sets one, so they cannot serve during an upgrade. A frame that says no is `unsynced` if its interval comes within a window of the jump, as all its later frames are. Frames with no basis are an earlier release's, and are judged as before.
 
 ## Test
 `MissedJump.SplitsNoExposure`, at ten places of the jump.

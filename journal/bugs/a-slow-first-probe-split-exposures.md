@@ -28,7 +28,8 @@ The checker excuses a machine's own frames for 5 s after its restart, and that h
 A longer wait for the clock would make such frames `unsynced`, which is worse than beside their group.
 
 ## Test
-`restarting-agents-draw-a-beat-aside`, and `Clocks.SlowFirstAnswersTimeNoFrame`, which fails without either half. Those real restarts were not run again.
+`restarting-agents-draw-a-beat-aside` has the waits of 900 ms. So it passes with neither change, and splits 10 exposures with the clock's wait alone.
+`Clocks.SlowFirstAnswersTimeNoFrame` fails without either half of the first fix. Those real restarts were not run again.
 
 ## Cost
 An agent that is over about 1.1 ms from the nodes locks 300 ms later. One that is far away took longer than that anyway.

@@ -3,8 +3,8 @@
 #include "base/wire/entry.h"
 
 // An agent that has heard of a jump keeps an exposure in the former era only if all others that have heard do too. One
-// that has not knows nothing of that, so an output must tell their frames apart. A header has no room left, so the
-// last bit of a placed frame's capture time says it.
+// that has not knows nothing of that, so an output must tell their frames apart. The last bit of a placed frame's
+// capture time says it, since the header's spare bits are in fields that readers check, and they would refuse it.
 namespace framealign {
 
 inline void mark_jump(EntryHeader& frame, bool has_heard_of_it) {
