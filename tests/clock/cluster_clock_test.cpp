@@ -205,6 +205,45 @@ TEST_F(Clocks, RidesThroughTheConductorsSilentDeath) {
   EXPECT_LT(clock->at(process.now())->bound, 500us);
 }
 
+// The conductor is in one building, a node and the machine are in another, and the third node is an arbiter.
+struct ClocksInBuildings : Clocks {
+  void SetUp() override {
+    Clocks::SetUp();
+    constexpr BuildingLine kLine{.round_trip = 9600us, .asymmetry = 1ms};
+    for (uint32_t index = 0; index < kPlaces; ++index) {
+      TimeNode& node = nodes[index];
+      node.computer.place.index = index;
+      node.computer.place.delays.fill(kLine.round_trip / 2);
+      node.computer.place.delays.at(index) = 0ns;
+      node.clock = *ClusterClock::start(node.process, {.own_node = node.computer.name(), .building_line = kLine});
+      view.members[index].rack = std::to_string(index);
+    }
+    view.members.back().is_arbiter = true;
+    machine.place = nodes[1].computer.place;
+    lead(0, *nodes[0].own);
+    start({.building_line = kLine});
+    world.run_for(70s);  // a full coast needs a minute in which to learn the rate
+    nodes[0].computer.cut_off_from(nodes[1].computer);
+    nodes[0].computer.cut_off_from(machine);
+  }
+};
+
+TEST_F(ClocksInBuildings, AnArbitersAnswersDoNotShortenTheCoastThroughACutOfTheLine) { expect_locked_for(70s); }
+
+TEST_F(ClocksInBuildings, ALongerCutOfTheLineIsTimedAfterwards) {
+  world.run_for(100s);
+  const MachineTime captured = process.now();
+  const ClusterTime exposed = truth();
+  EXPECT_FALSE(certified());
+  EXPECT_THAT(clock->report().problem, HasSubstr("no node answers"));
+  world.run_for(20s);
+  nodes[0].computer.heal();
+  world.run_for(10s);
+  const ClockReading reading = clock->at(captured).value();
+  EXPECT_TRUE(reading.certified);
+  EXPECT_LE(abs(reading.estimate - exposed), reading.bound);
+}
+
 TEST_F(Clocks, RidesThroughManyHandoversWhileStarvedBothWays) {
   start();
   world.run_for(30s);

@@ -359,7 +359,7 @@ class ProbingClock final : public ClusterClock {
     const Duration on_the_line = leave_out_the_line(trip, sent_[index].node, *reply);
     const std::optional<CrystalStamps> stamps = measure_crystal(datagram.bytes, trip, on_the_line);
     if (sent_[index].asks_for_bend) note_bend(datagram.bytes, reply->lineage, trip.sent);
-    if (sent_[index].is_roll_call || !is_plausible(*reply)) return;
+    if (sent_[index].is_roll_call || !is_plausible(*reply) || is_from_a_far_arbiter(trip, sent_[index].node)) return;
 
     // Only a conductor with no memory of this era's start can be behind a view for so long. Its era must end.
     const bool behind_view = reply->lineage.era == view_era_ && reply->lineage.epoch < view_epoch_;
@@ -387,6 +387,12 @@ class ProbingClock final : public ClusterClock {
     estimator_.emplace(options_.declared_asymmetry, trip, idle_round_trips_);
     if (first_answer_ == MachineTime::min()) first_answer_ = last_answer_;
     round_trip_ = trip.delay();
+  }
+
+  // Nothing is declared of the path to it, so its answers would pass for a queue, and cut a clock's coasting short.
+  bool is_from_a_far_arbiter(const RoundTrip& trip, const Address& node) const {
+    return options_.building_line && !options_.declared_asymmetry && !options_.coarse && far_racks_.is_arbiter(node) &&
+           to_seconds(trip.delay()) > 2 * timing::kWidestBound;
   }
 
   // As if the node had held the probe for that long. Returns how long each direction took on it.
@@ -599,10 +605,11 @@ class ProbingClock final : public ClusterClock {
     if (!options_.declared_asymmetry) {
       return fmt::format(
           "the round trip of {:.1f} ms is too long to vouch for; if that is distance, set declared_asymmetry_ms to the "
-          "most that its two directions can differ, or declare the line between two buildings, or give it a "
-          "`reference`; if it is congestion, give probes a clear "
-          "path",
-          round_trip);
+          "most that its two directions can differ, or {}, or give it a `reference`; if it is congestion, give probes "
+          "a clear path",
+          round_trip,
+          options_.building_line ? "see that a node in this building answers"
+                                 : "declare the line between two buildings");
     }
     if (!estimator_->idle_round_trip().value()) {
       return fmt::format(

@@ -6,7 +6,9 @@ namespace framealign::timing {
 
 void FarRacks::follow(const View& view, std::string_view own_node) {
   racks_.clear();
+  arbiters_.clear();
   for (const Member& member : view.members) {
+    if (member.is_arbiter) arbiters_.insert(member.address);
     // An arbiter may be nearer than the line from both buildings, so its distance shows nothing.
     if (member.is_arbiter && member.name != own_node) continue;
     if (!member.rack.empty()) racks_[member.address] = member.rack;

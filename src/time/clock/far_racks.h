@@ -18,10 +18,12 @@ class FarRacks {
   void follow(const View& view, std::string_view own_node);
   // What each direction of this round trip has surely spent on a line.
   Duration time_on_the_line(const Address& node, Duration round_trip);
+  bool is_arbiter(const Address& node) const { return arbiters_.contains(node); }
 
  private:
   Duration each_way_;
   std::map<Address, std::string> racks_;
+  std::set<Address> arbiters_;
   std::set<Address> near_;  // by node, since racks can be renamed
 };
 
