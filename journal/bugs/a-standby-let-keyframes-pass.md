@@ -18,8 +18,19 @@ A pause first counted as recurring only within 2 s. A network that flapped every
 ## Test
 `standby-takes-over-while-disks-are-full`, `standby-takes-over-after-a-nodes-pause` and `AirWatch.APauseOfThePathIsUsualOnlyIfItRecurs`.
 
+## A congested node's backlog
+Of 170 shows, two let a keyframe pass before, and another one did afterwards (120600060). We guessed that a holder's queue made its pauses recur, and that was wrong.
+The source had left that node, which still got its old frames, 290 ms late. So it said that it heard the source again, 25 ms after the last prompt holder had missed it, and one such word bars a takeover.
+
+A standby now passes over a node that is over 60 ms slow to answer it, for 500 ms after a prompt node has missed the source. The prompt one shows that the standby's own link is not the slow one. `standby-takes-over-beside-a-congested-node` fails without that. None of seeds 120600000 to 120600119 fails now.
+
 ## What is left
-Of 170 shows, two let a keyframe pass before, and another one does now (120600060). One of its holders has a queue of 80 ms and loses packets, so those pauses do recur.
+| Seed, with `--buildings` | What the standby knew at its keyframe |
+| --- | --- |
+| 131400160 | One holder's queue had ended 30 ms before the source stalled. It still allowed for those pauses, and missed the source 18 ms after the keyframe. |
+| 131400143 | One holder had died with the source, but had owed an answer for only 43 ms, and a receipt may take 60. |
+
+Each costs one GOP. A shorter wait for either would put standbys on air needlessly.
 
 ## Cost
 On a lossy path, the second long pause now looks like silence too, as the first always did. A change needs that at both holders, at a keyframe, and costs no picture.

@@ -13,6 +13,7 @@ constexpr Duration kAskAgain = 250ms;  // and up to as much again, so that two r
 constexpr Duration kWaitForOthers = 700ms;
 constexpr Duration kAnswerWithin = 40ms;
 constexpr Duration kReceiptWithin = 60ms;
+constexpr Duration kLongestBacklog = 500ms;
 constexpr Duration kDeadAgentsHold = 2500ms;  // stores notice its silence sooner
 constexpr Duration kHeadStart = 2s;           // so that of two sources that start together, the first goes on air
 
@@ -146,12 +147,17 @@ void CameraNameLease::on_air_news(const StoreLink& store, const AirNews& news) {
   is_called_ |= news.is_called;
 }
 
-// So it seems if the store has answered nothing since before another one missed the source's frames.
-bool CameraNameLease::has_died_with_the_source(const Standing& standing, MachineTime now) const {
-  const Duration unanswered = standing.store->unanswered_for(now);
-  if (unanswered < standing.store->least_round_trip() + kReceiptWithin) return false;
+// A store that has answered nothing since before another one missed the source's frames may have died with the source.
+// One that is only slow, while that other is prompt, may still be getting what the source sent before it stopped.
+bool CameraNameLease::has_stale_news(const Standing& standing, MachineTime now) const {
+  const auto is_prompt = [&](const Standing& each) {
+    return each.store->unanswered_for(now) < each.store->least_round_trip() + kReceiptWithin;
+  };
+  if (is_prompt(standing)) return false;
   return std::ranges::any_of(standings_, [&](const Standing& other) {
-    return other.current() && other.other_source_reached != ClusterTime{} && other.news_at > now - unanswered;
+    if (!other.current() || other.other_source_reached == ClusterTime{}) return false;
+    const Duration since_missed = now - other.news_at;
+    return since_missed < standing.store->unanswered_for(now) || (is_prompt(other) && since_missed < kLongestBacklog);
   });
 }
 
@@ -164,7 +170,7 @@ bool CameraNameLease::other_source_is_silent(const Readiness& keyframe, Duration
   bool has_gone = false;
   for (const Standing& standing : standings_) {
     if (!standing.current() || !standing.store->answers()) continue;
-    if (standing.hears_other_source == true && has_died_with_the_source(standing, now)) continue;
+    if (standing.hears_other_source == true && has_stale_news(standing, now)) continue;
     if (standing.hears_other_source == true) return false;
     all_say_so &= standing.hears_other_source.has_value();
     if (!standing.hears_other_source) continue;

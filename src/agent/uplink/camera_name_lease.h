@@ -72,7 +72,7 @@ class CameraNameLease {
   void stand_by();
   bool review_protocols();  // whether that changes its claim
   std::string other_source_has_it() const;
-  bool has_died_with_the_source(const Standing& standing, MachineTime now) const;
+  bool has_stale_news(const Standing& standing, MachineTime now) const;
   bool other_source_is_silent(const Readiness& keyframe, Duration patience, MachineTime now,
                               ClusterTime cluster_now) const;
 
