@@ -23,3 +23,7 @@ A pattern cannot leave out one camera. So at first, a passed-over hold that the 
 Now the folder's hold spells the pattern out for that time, once it is written: it names each camera that it has, but for the one passed over. Until then it does not say that its files reach that far. The mark is gone. `Copying.APatternClaimsNothingOfACameraThatItsFolderHasPassedOver` tests it, since the simulator's edits never turn names into a pattern.
 
 A node could have skipped the folder's hold instead, since the other's id follows from it. But a renamed recording has a new id and the same claim, which would have given a false "safe".
+
+## Two gateways end one hold
+In seed 141000044 a recording moves to a machine that never reads that file, and then leaves the show. Both gateways ended its hold with no folder at once. The far one dated the edit 40 ms earlier, and ended its own folder then, but the other's word won. So 40 ms were owed to nobody's folder, the hold was never released, and `finish` said that all its 633 frames were lacking.
+The first gateway to read such an edit has always ended that hold. Now the earlier reading also wins when both speak at once. It cuts only debts that had begun by then, and only if the name has left the show, since later ones are of an edit that it has not read. The scenario is `show-ends-a-moved-recording-at-two-gateways-at-once`.

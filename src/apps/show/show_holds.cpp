@@ -30,6 +30,13 @@ void add(Debts& all, const Debts& more) {
   }
 }
 
+// Those that begin later are of a later edit.
+void cut_at(Debts& debts, ClusterTime end) {
+  for (Debt& debt : debts) {
+    if (debt.since < end) debt.until = std::min(debt.until, end);
+  }
+}
+
 }  // namespace
 
 void ShowHolds::recall(const std::vector<Task>& show) {
@@ -414,6 +421,8 @@ Hold ShowHolds::trimmed(HoldId id, const Recording& former) const {
   const Debts taken = owed_to_others(former, with_sound);
   if (id == homeless_hold_of(former.task) && word.is_open())  // the folders that it came from are still owed the past
     std::erase_if(rest, [](const Debt& debt) { return debt.until != ClusterTime::max(); });
+  if (id == homeless_hold_of(former.task) && std::ranges::count(show_, former.task.name, &Task::name) == 0)
+    cut_at(rest, times_.at(former.since));  // a gateway that read the edit a moment later may have spoken first
   rest = ended_but_for(without(rest, taken), {}, times_.at(former.since));
   if (const ClusterTime seal = reader_->answer_for(id).sealed_at; former.may_be_sealed && seal != ClusterTime{})
     rest = between(std::move(rest), {}, seal);
