@@ -14,6 +14,7 @@ We printed what the standby knew at each of its keyframes.
 Both went in together, and the last column is by the traces. Seeds 110600227 and 120600198 pass too, and were not traced.
 
 A pause first counted as recurring only within 2 s. A network that flapped every 1.9 s then put a standby on air needlessly (seed 131100076), so it is now remembered for about 2 s more. With 10 s, seed 5200054 let its keyframe pass again.
+That memory aged only as frames came, so a node that had paused for 4.7 s still knew a pause from before that, and took its own for a second one. In one drawn show, 11 of 30 seeds then let a keyframe pass, where none had. It now ages in a silence too, and none does (`AirWatch.APauseFromBeforeALongSilenceDoesNotRecurInIt`).
 
 ## Test
 `standby-takes-over-while-disks-are-full`, `standby-takes-over-after-a-nodes-pause` and `AirWatch.APauseOfThePathIsUsualOnlyIfItRecurs`.

@@ -19,6 +19,7 @@ Keeping the time through the arbiter would outlast any cut. That needs its two p
 ## Test
 `ClocksInBuildings`. Its clock lapsed 31 s into the cut before, and now lasts the 70. A moment 100 s into a longer cut is timed once the line is back.
 With only 10 s in which to learn its rate, that clock lasted 19 s before and 51 s now.
+The same cut of real processes, run once on three cores of a shared machine, then gave no `unsynced` frame in either building.
 
 ## Cost
 That building hears of no handover until the line returns, as in any cut.

@@ -67,5 +67,9 @@ TEST(AirWatch, APauseOfThePathIsUsualOnlyIfItRecurs) {
   EXPECT_FALSE(is_missed_within_100_ms_after({15, 15}, 100));
 }
 
+TEST(AirWatch, APauseFromBeforeALongSilenceDoesNotRecurInIt) {
+  EXPECT_TRUE(is_missed_within_100_ms_after({15, 250}, 60));
+}
+
 }  // namespace
 }  // namespace framealign

@@ -42,6 +42,7 @@ void AirWatch::note_frame(const EntryHeader& header, MachineTime now) {
       longest_earlier_ = before_.longest;
       longest_earlier_at_ = now;
     }
+    if (now - span_began_ > kSpan + kRecursWithin) longest_earlier_ = {};  // a long silence has aged it too
     before_ = std::exchange(pauses_, {});
     span_began_ = now;
   }
