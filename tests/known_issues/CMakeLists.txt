@@ -43,6 +43,7 @@ known_issue(lossy_rack_sheds_a_camera 3 framealign sim ${CMAKE_CURRENT_SOURCE_DI
 known_issue(narrow_link_breaks_a_camera_that_fits 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/narrow_link_breaks_a_camera_that_fits.toml --explore 100 --seed 1 --no-shrink --stop-at-first --jobs 1)
 known_issue(no_instant_picture_deep_in_a_gop 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=CompleteOutput.DISABLED_*)
 known_issue(nodes_that_fail_together_have_no_events 3 tests/status/status_tests --gtest_also_run_disabled_tests --gtest_filter=BlameTest.DISABLED_Nodes*)
+known_issue(old_disks_reopen_a_recording 2 tests/verdicts/verdicts_tests --gtest_also_run_disabled_tests --gtest_filter=HeldShow.DISABLED_OldDisks*)
 known_issue(output_ahead_of_a_forgetful_cluster 3 framealign sim --explore 1 --seed 5001272 --blackouts --no-shrink --jobs 1)
 known_issue(pictures_before_a_first_keyframe_are_not_saved 80)
 known_issue(piped_reader_misses_a_new_codec 50)

@@ -313,6 +313,29 @@ TEST_F(HeldShow, FinishAwaitsAMachineThatOnlyTheRingsRemember) {
   EXPECT_EQ(finish().safety, Safety::safe);
 }
 
+TEST_F(HeldShow, DISABLED_OldDisksDoNotReopenARecordingThatWasEndedByHand) {
+  start_recorder();
+  start_cameras(1);
+  world.run_for(5s);
+  const std::array old_disks{seats[0].drive->contents(), seats[1].drive->contents(), seats[2].drive->contents()};
+  stop_cameras();
+  world.run_for(10s);
+  Hold last_word = recorder_->copier.hold();
+  last_word.to = seats[0].node->report().now;
+  last_word.state = HoldState::complete;
+  recorder_->keeper.publish(last_word);
+  ASSERT_TRUE(world.run_until([&] { return recorder_->keeper.is_stored(); }, 3s));
+  kill_recorder();
+  ASSERT_EQ(saved_but_not_recorded(), 0U);
+  ASSERT_EQ(finish().safety, Safety::safe);
+  for (const Seat& seat : seats) seat.computer->lose_power();
+  for (size_t node = 0; node < seats.size(); ++node) {
+    seats[node].drive->contents() = old_disks.at(node);
+    restart_node(node);
+  }
+  EXPECT_THAT(finish().awaited, testing::IsEmpty());
+}
+
 class HeldOnUnequalRings : public HeldShow {
  protected:
   // Returns the seats in the camera's order.
