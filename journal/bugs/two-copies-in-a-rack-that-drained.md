@@ -18,3 +18,6 @@ Two draining nodes of one rack do not make a frame saved while a copy is on its 
 
 ## Cost
 Such a frame is acknowledged a commit later. If the sound node dies just then, the frame waits for one of the others to stop or return, and is then sent again.
+
+## A stricter rule, not chosen
+Commit eafb6c3d4 never lets two draining nodes do while two hosts are enough, and sends a third copy for that. Each rule passes the other's scenario, and 150 seeds of a small show with a draining rack, so nothing measured parts them. The stricter one would keep frames in the spool while an agent reaches only draining nodes.
