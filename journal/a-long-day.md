@@ -80,5 +80,7 @@ It is a known issue. Our wrong guess was that the limit of 1,024 runs would show
 - Five cues and one clip of old moments were refused while the recorder that serves the archive was restarting. That is as documented, but a cue said that the moment was "no longer in the history". It now says that an archive does not answer.
 - `finish` printed 1,119 lines. Each start of a recorder reports all of its folder's gaps, and each was listed. That is a known issue.
 - A run of six minutes on a later build had five exposures split between two groups, just as an agent restarted. The independent record had found the same, and the next run, with its fix, had none. The hour had eight such restarts and no split.
+- Once the rings had come round, both recordings called the end of each killed agent's runs `expired`, where they had rightly said `source_ended`. [That is fixed](bugs/a-crashed-runs-end-expired.md).
+- A run of 11 minutes on a later build, with 34 faults, also kept every frame. One camera, whose take began 0.2 s before its agent was killed, went on in a second file for three minutes, and then in its first again. That is a known issue. The check had assumed that a camera's files never interleave, which the manual allows, so it now merges them.
 - The script's own operator tried to delete a clip that was still being cut, as the day ended. The API rightly refused, and the operator now waits.
 - Following the manual from the same packages found that [a relay never opened its UDP port](bugs/a-relay-never-opened-its-udp-port.md). The commands of the pages on two networks, standbys, replays, the archive and S3, editing, fair play, a pair of routers and house time worked as written, on one machine.

@@ -208,6 +208,16 @@ TEST_F(Copying, WhatIsGoneIsPassedInOneFileAndStaysNamedWhenTheNodesForgetIt) {
   EXPECT_THAT(copier->hold().progress.at(0).missed, ElementsAre(MissedRange{{1, 25, 43}, Loss::dropped}));
 }
 
+TEST_F(Copying, TheEndOfACrashedRunDoesNotExpireWhenTheRingsPassIt) {
+  add_run("cam", 1, 100, {.is_cut_short = true});
+  run_for(11s);
+  add_run("cam", 1, 100, {.is_cut_short = true, .cut_off_rest = expired});
+  start();
+  run_for(3s);
+  EXPECT_THAT(copier->hold().progress.at(0).missed,
+              ElementsAre(MissedRange{{1, 100, Stretch::kToEndOfRun}, Loss::lost}));
+}
+
 TEST_F(Copying, AnOldLossHoldsUpNothingWhenANodeFallsSilent) {
   add_run("cam", 1, 100).set(25, 43, expired);
   run_for(11s);

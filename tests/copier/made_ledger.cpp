@@ -41,7 +41,7 @@ std::vector<Stretch> Ledger::stretches_of(const RunKey& key, const Run& run, Clu
          run.entries[index] == Standing::unavailable ? Hindrance::silence : Hindrance::none});
   const ClusterTime next = time_of(run, run.entries.size());
   if (!run.has_ended) {
-    add({run.entries.size(), Stretch::kToEndOfRun, run.is_cut_short ? Standing::lost : Standing::pending,
+    add({run.entries.size(), Stretch::kToEndOfRun, run.is_cut_short ? run.cut_off_rest : Standing::pending,
          sources.at(run.source).heard ? std::max(next, present - 1s) : next});
   }
   return stretches;

@@ -26,6 +26,7 @@ class Ledger : public LedgerReader {
     uint64_t first_within = Stretch::kToEndOfRun;
     bool awaits_its_manifest = false;
     bool is_cut_short = false;  // so whatever else it had is lost
+    Standing cut_off_rest = Standing::lost;
 
     void set(uint64_t first, uint64_t end, Standing standing);
   };

@@ -1,10 +1,11 @@
 """Holds what the day's files and outputs have against what its cameras sent, frame by frame."""
+import heapq
 import json
 import statistics
 import subprocess
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import chain, pairwise
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -85,17 +86,18 @@ class Audit:
                 for number, offset, before in zip(numbers, offsets, [offsets[0], *offsets])]
 
     def files_of(self, recording: str, camera: str) -> list[Path]:
+        """Each is in order, but one may go on after a later one has begun."""
         return [*(self.folder / recording).glob(f"{camera}.mp4"), *(self.folder / recording).glob(f"{camera}.*.mp4")]
 
     def recorded(self, recording: str, cameras: Iterable[str]) -> Iterator[tuple[str, list[int]]]:
         for camera in cameras:
-            yield camera, [*chain(*sorted(self.numbers_of(camera, file) for file in self.files_of(recording, camera)))]
+            yield camera, [*heapq.merge(*(self.numbers_of(camera, file) for file in self.files_of(recording, camera)))]
 
     def check_encoder(self, camera: str, track: str) -> None:
         encoded = hashes_in(self.folder / f"{camera}.ts", track)
         places = {digest: place for place, (_, digest) in enumerate(encoded)}
         files = [[digest for _, digest in hashes_in(file, track)] for file in self.files_of("iso", camera)]
-        recorded = [*chain(*sorted([places[digest] for digest in file if digest in places] for file in files))]
+        recorded = [*heapq.merge(*([places[digest] for digest in file if digest in places] for file in files))]
         others = Counter(digest for file in files for digest in file if digest not in places)
         foreign = sorted(others, key=others.__getitem__)[:-1 if track == "a" else None]  # but for silence
         start = self.day["on_air_at"] - 60

@@ -133,6 +133,7 @@ class Surveyor {
                   stretches.front().standing,
                   std::max(stretches.front().earliest, before != nullptr ? before->last_time : ClusterTime{})};
       if (is_only_unproven(stretches.front())) recall_loss(piece);
+      if (is_a_crashed_runs_known_end(piece)) piece.standing = Standing::lost;
       return piece;
     }
     return std::nullopt;
@@ -149,6 +150,14 @@ class Surveyor {
       piece.entries.end = std::min(piece.entries.end, covers_its_start ? gone.end : gone.first);
       if (covers_its_start) piece.standing = lack.standing;
     }
+  }
+
+  // The nodes had nothing more of it before their rings came round, so they have overwritten nothing since.
+  bool is_a_crashed_runs_known_end(const Piece& piece) const {
+    return piece.standing == Standing::expired && piece.entries.end == kNoEnd &&
+           std::ranges::any_of(record_.lacks, [&](const Lack& lack) {
+             return lack.standing == Standing::lost && lack.entries == piece.entries && lack.log == log_;
+           });
   }
 
   void describe(Piece& piece, const ListedRun& listed) const {
