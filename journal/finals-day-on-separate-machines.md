@@ -109,3 +109,33 @@ No node used its four cores. Each shed cameras when its loop was full, or when i
 ## With cheaper links
 
 **The question.** In the simulator a node now sends a third to two thirds fewer packets for this shape, and a busy node no longer slows recorders. Do recorders keep up on separate machines, and do live outputs hold? One machine cannot say, since its loopback makes a packet several times cheaper than it is between guests. The cluster is the same as before.
+
+Old is 8c57bc14 and new is 992084d7, run in turn on one set of machines, at 5% of the bit rate. The hosts stole 0.5 to 1.4 of a node's 8 cores, and a bare timer beside the outputs woke up to 38 to 63 ms late in every run.
+
+| Show | Seed | Build | Timely frames released | Freeze | Recorded by the end | A recorder's longest pause: typical, worst | Acknowledgement at p99 | The 12 nodes' cores | A node's packets a second, in and out |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Near, no fault | 21 | Old | 99.98% | 1.1 s | 99.0% | 0.8, 2.4 s | 0.10 s | 9.9 | 22,000 and 24,000 |
+| | | New | 99.89% | 1.5 s | 100% | 0.09, 0.9 s | 0.12 s | 7.4 | 18,000 and 18,000 |
+| | 23 | Old | 99.994% | 1.2 s | 100% | 0.7, 6.0 s | 0.11 s | 9.9 | 21,000 and 24,000 |
+| | | New | 99.70% | 2.5 s | 100% | 0.6, 2.4 s | 1.7 s | 9.3 | 20,000 and 22,000 |
+| | 25 | Old | 98.76% | 5.8 s | 96.3% | 17.7, 19.2 s | 0.17 s | 10.1 | 22,000 and 25,000 |
+| | | New | 99.92% | 1.2 s | 99.7% | 2.6, 5.4 s | 0.35 s | 8.5 | 18,000 and 19,000 |
+| Near, a rack lost | 24 | New | 98.3% | 3.6 s | 83% | 7.2, 18.6 s | 9.9 s | 9.1 | 25,000 and 27,000 |
+| The whole shape | 22 | Old | 45.8% | 19 s | 21% | 18, 23 s | 21 s | 14.6 | 69,000 and 77,000 |
+| | | New | 72.4% | 19 s | 39% | 17, 20 s | 16 s | 12.6 | 54,000 and 79,000 |
+
+**The answer is still no: no run held.** Nodes take 6 to 26% less CPU, and recorders did better on all three seeds. Live outputs did *worse* on two of the three, and so did acknowledgements on all three.
+That fits [the change's known cost](what-a-link-costs.md): a crowded node gathers a light link's frames for longer, which leaves less margin for a host's stall. We kept it, since the old build's bad run was far worse than any of the new one's, and the whole shape gained most.
+
+**Our wrong guess** was that the packets would halve, as the lane's sends did in the simulator. They fell by 6 to 26%, and not at all on the way out to far sites. The simulator's count has no packets of TCP, and its paths have none of these hosts' stalls, which bring probes and resends. We did not measure which of those matters.
+
+| Near and with no fault, new, in the middle run of three | Measured | The limit |
+| --- | --- | --- |
+| A node's CPU | 0.70 cores | 0.3 |
+| Its loop in its busiest second, on the median node and the busiest | 60 and 71% | |
+| Its machine's 8 cores: computing, kernel with the tunnel, disk, stolen, idle | 0.51, 1.60, 0.07, 1.37, 4.28 | |
+| From due until the program has it, at p99.9 and at worst | 19 and 108 ms | The bare timer's 38 ms at worst |
+| From the encoder until saved, at p99 | 352 ms | 15 |
+
+What stands in the way is unchanged. With far sites the median node's loop is 97% busy beside four idle cores, so the next step is loops that share a node's links.
+Under these stalls every run also had periods with five groups, most had some false reasons for gaps, one handed two groups over 1 and 15 ms past the 1.5 s, and both runs of the whole shape split 1% of their exposures. [The known issues](../docs/known-issues.md) list those.
