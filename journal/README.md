@@ -189,6 +189,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [The checker's excuses](the-checkers-excuses.md) | Take out those that outlived their bugs, and narrow the rest to the time of their fault |
 | [A second checker](a-second-checker-from-the-protocol-page.md) | Python, written from the protocol page alone |
 | [New promises from outside](new-promises-checked-from-outside.md) | Judge standbys by exposures, `record` by its bytes, and a line by its router |
+| [An outside record](an-outside-record.md) | A model that wrote none of the code checks what clients sent and got, through faults of nodes, networks and buildings |
 | [The simulator](simulator.md) | The shipped logic in virtual time, with stand-in payloads |
 | [Random streams](a-random-stream-for-each-part.md) | One for each process, link and disk, so that a fix moves no other test's draws |
 | [The plain rule](the-plain-rule.md) | Recordings are checked by one rule with two excuses, and `record` and `finish` run in the simulator |
