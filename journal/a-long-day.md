@@ -82,5 +82,6 @@ It is a known issue. Our wrong guess was that the limit of 1,024 runs would show
 - A run of six minutes on a later build had five exposures split between two groups, just as an agent restarted. The independent record had found the same, and the next run, with its fix, had none. The hour had eight such restarts and no split.
 - Once the rings had come round, both recordings called the end of each killed agent's runs `expired`, where they had rightly said `source_ended`. [That is fixed](bugs/a-crashed-runs-end-expired.md).
 - A run of 11 minutes on a later build, with 34 faults, also kept every frame. One camera, whose take began 0.2 s before its agent was killed, went on in a second file for three minutes, and then in its first again. That is a known issue. The check had assumed that a camera's files never interleave, which the manual allows, so it now merges them.
+- A last run of 8 minutes on two cores, with 26 faults, kept every frame too, but failed one check: the replay channel's reader missed one picture of 30,269. The cause was not traced, and it is a known issue.
 - The script's own operator tried to delete a clip that was still being cut, as the day ended. The API rightly refused, and the operator now waits.
 - Following the manual from the same packages found that [a relay never opened its UDP port](bugs/a-relay-never-opened-its-udp-port.md). The commands of the pages on two networks, standbys, replays, the archive and S3, editing, fair play, a pair of routers and house time worked as written, on one machine.

@@ -18,4 +18,4 @@ The copier keeps its verdict for a run's open end, if that begins at the same en
 
 ## Test
 
-`Copying.TheEndOfACrashedRunDoesNotExpireWhenTheRingsPassIt`.
+`Copying.TheEndOfACrashedRunDoesNotExpireWhenTheRingsPassIt`. In eight more minutes of `scripts/long-day`, whose rings passed the first kill, no row said `expired`.
