@@ -115,9 +115,16 @@ Apart from the overloaded one, these shows withheld no timely frame, and no heal
 | 2 | One network loses 36% of its packets, 5 s after the other's outage has ended. Outputs at 250 and 500 ms shed cameras, and pictures freeze for up to 7.7 s. In the reverse order, timely frames are missed as the network dies. | The same loss with no earlier outage, and outages alone | The first is gone at 193e8e9fb. The reverse order still freezes pictures for 1 s, at 150 and 250 ms. |
 | 3 | A recorder stays on a network that loses 20 or 36% of its packets, and pauses for up to 6.4 s. | Under 1 s when a network dies outright | Mended for 36% at 193e8e9fb. **At 20% it still pauses for up to 5.1 s** at f8c425e2b, whose manual says that it leaves such a network. |
 | 4 | After an agent's restart, its genlocked frames leave 2.08 ms beside their exposure's group, for up to 0.6 s. That was 1 of 11 plain restarts, and about half of those in a cut. | Shows with no restart | Gone at 193e8e9fb, in 10 restarts in cuts |
-| 5 | Only the line between two buildings is cut. After about 30 s, the one without the conductor calls its own cameras `unsynced`, on and off, until the line returns. The manual did not cover this fault. | Cuts of up to 13 s, and a building's whole loss | Open, and now [a known issue](../docs/known-issues.md) |
+| 5 | Only the line between two buildings is cut. After about 30 s, the one without the conductor calls its own cameras `unsynced`, on and off, until the line returns. The manual did not cover this fault. | Cuts of up to 13 s, and a building's whole loss | Open at f8c425e2b |
 | 6 | Around a restart of most or all nodes, a live output calls frames `unsynced` that are members of groups at another output. | Shows with one fault at a time | Open at f8c425e2b |
 | 7 | A router of a pair that wakes from a pause shows the former camera for up to 0.7 s, though the other has obeyed a route. One that is cut off from the nodes fails a `route`, which does not then try the other. | With both healthy, they agreed on every exposure | Not run again |
+
+### Since this record
+
+The outside tester checked none of this.
+
+- **Breach 5 was mended** in c2ba53e62 ([the cause](bugs/an-arbiters-answers-cut-coasting-short.md)). The fix's author checked it with a new test, and with one run of the tester's own show, which gave no `unsynced` frame in a cut of 70 s. A cut of over 75 s still ends in `unsynced`, as [the manual](../docs/buildings.md#what-happens) says.
+- **The rest of 2 and 3, and all of 6 and 7, are open.** Each is [a known issue](../docs/known-issues.md) with a test that was seen to fail. The test of 3 shows only that a link is slow to leave, and that of 6 only an output that starts in the outage.
 
 ## Inconclusive
 

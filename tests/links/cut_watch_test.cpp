@@ -37,6 +37,13 @@ TEST_F(LossyNetworks, ALinkLeavesOneThatLosesAThirdOfItsPacketsEachTime) {
   }
 }
 
+TEST_F(LossyNetworks, DISABLED_ALinkLeavesOneThatLosesAFifthBeforeARecorderHasPausedTooLong) {
+  for (int episode = 0; episode < 20; ++episode) {
+    EXPECT_EQ(moves_in(20s, 0), 0);
+    EXPECT_GT(moves_in(2s, 20), 0);
+  }
+}
+
 TEST_F(LossyNetworks, ItSoonStaysIfBothLoseAsMuch) {
   EXPECT_LE(moves_in(10min, 5), 3);
   EXPECT_LE(moves_in(10min, 20), 10);

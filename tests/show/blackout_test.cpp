@@ -112,6 +112,28 @@ TEST_F(Blackout, TheTimeOfDayRunsOnForAnOutputThatOutlivesEveryDisk) {
   EXPECT_TRUE(std::ranges::is_sorted(after | std::views::values));
 }
 
+TEST_F(Blackout, DISABLED_AnOutputThatStartsInItCallsNoFrameUnsyncedThatAnotherHasInAGroup) {
+  add_camera();
+  const Viewer& steady = rig.add_viewer({});
+  rig.world.run_for(3s);
+  stop_nodes();
+  const Viewer& newcomer = rig.add_viewer({});
+  rig.world.run_for(1s);
+  start_nodes();
+  rig.world.run_for(8s);
+  ASSERT_GT(newcomer.frames(), 0U);
+  const auto is_called_unsynced = [&](Position frame) {
+    const auto names_it = [&](const Gap& gap) {
+      return gap.reason == GapReason::unsynced && gap.run == frame.run && gap.first_seq <= frame.index &&
+             frame.index <= gap.last_seq;
+    };
+    return std::ranges::any_of(newcomer.groups,
+                               [&](const Group& group) { return std::ranges::any_of(group.gaps, names_it); });
+  };
+  const Timecodes in_groups = timecodes_at(steady);
+  EXPECT_EQ(std::ranges::count_if(in_groups | std::views::keys, is_called_unsynced), 0);
+}
+
 TEST_F(Blackout, FramesOfAnAgentThatRestartedInTheOutageHaveTheirTrueTimeOfDay) {
   Machine& machine = rig.add_machine();
   machine.spool.size_limit = uint64_t{4} << 30;

@@ -104,6 +104,27 @@ TEST_P(TwoNetworks, ANodeCanFailWhileOneIsDown) {
   }
 }
 
+TEST_P(TwoNetworks, DISABLED_OneCanDieSoonAfterHeavyLossOnTheOther) {
+  const auto lose = [this](double share) {
+    for (const Seat& seat : seats) {
+      sim::Computer& card = card_of(*seat.computer, other_than(GetParam()));
+      card.up.congestion.loss = card.down.congestion.loss = share;
+    }
+  };
+  world.run_for(3s);
+  for (const Duration respite : {5s, 3s, 2s, 1s}) {
+    SCOPED_TRACE(respite / 1s);
+    lose(0.36);
+    world.run_for(7s);
+    lose(0);
+    world.run_for(respite);
+    cut(GetParam());
+    expect_every_frame_for(7s);
+    mend(GetParam());
+    world.run_for(5s);
+  }
+}
+
 TEST_P(TwoNetworks, ACamerasNameStaysTakenWhileEitherIsHeard) {
   cut(GetParam());
   world.run_for(3s);
