@@ -29,6 +29,8 @@ void CameraNameLease::inherit(RunId run) {
   for (const Standing& standing : standings_) {
     if (standing.current()) tell_of_inherited_run(*standing.store);
   }
+  // A store goes by the latest claim, and tells only those who stand by that the camera is silent.
+  if (state_ == ClaimState::standing_by) claim_everywhere();
 }
 
 // No store may have heard of that run, and live outputs owe it a gap.
