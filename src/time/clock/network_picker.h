@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/wire/view.h"
+#include "time/clock/fix.h"
 
 namespace framealign::timing {
 
@@ -21,6 +22,8 @@ class NetworkPicker {
     const auto least = std::exchange(least_, kUnanswered);
     const Network other = other_than(usual_);
     if (least.at(other) >= least.at(usual_) - kWorthAChange) return false;
+    // Behind like queues only luck makes one quicker, and each change makes the floors begin afresh.
+    if (to_seconds(least.at(other)) > kWidestBound && least.at(other) > least.at(usual_) / 2) return false;
     usual_ = other;
     return true;
   }
