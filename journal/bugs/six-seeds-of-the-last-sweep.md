@@ -1,0 +1,12 @@
+# Six seeds of the last sweep
+
+We fixed none of these, and traced none to its cause. Each is [a known issue](../../docs/known-issues.md). We also ran each drawn show with the build of 8c57bc14, to see whether it was new.
+
+| `sim --explore 1` with | What showed | With 8c57bc14 | What we know |
+| --- | --- | --- | --- |
+| `--blackouts --seed 150200109` | One late frame is `missed` | That seed passes, but 2 of the show's first 40 fail so, against 3 now | It comes as its machine returns, two eras on. `missed` blames nobody, so it says too little but nothing false |
+| `--networks --seed 150400281` | Three late frames have no mark | The same | They fall due just as the output's one-way cut of 0.4 s ends |
+| `--buildings --standbys --seed 151400317` | Fifteen late frames have no mark | The same | They are a standby's first, just after a building's loss |
+| `--buildings --standbys --seed 151400254` | A complete output calls saved frames `unavailable` | The same | It passes with a history of 300 s in place of 9. So the frames were probably overwritten, and the first question is why the output's hold did not keep them |
+| `--networks --seed 150400118` | A complete output adds cameras late, and leaves 1,256 frames unnamed | The same | All nodes queue for 80 s, and four eras begin in 7 s |
+| `--standbys --seed 150600340` | Good frames are `unsynced` | The same | They are from just before a new era, which ends a long lack of a conductor |
