@@ -375,6 +375,7 @@ std::vector<WrittenRange> CameraCopy::last_written(ClusterTime since) const {
   constexpr size_t kMostSpans = 4;  // of a log in a reel
   std::vector<WrittenRange> last;
   for (const auto& [name, log] : logs_) {
+    if (log.period.since == ClusterTime::max()) continue;  // no term selects it any more, so it has no start to give
     RangeSet spans;
     for (const Reel& reel : record_.reels) {
       size_t count = 0;
