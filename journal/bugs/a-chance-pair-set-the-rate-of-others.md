@@ -19,7 +19,7 @@ At the wrong rate, each beat needs a correction every few seconds. One was corre
 ## Test
 `chance_pair_sets_the_rate_of_others`, in tests/known_issues.
 
-## Three splits that the assumptions do cover
+## Five splits that the assumptions do cover
 8c57bc14 has these too. None splits once its genlocked cameras are declared.
 
 | Seed | What the beat followed | Assumption |
@@ -27,3 +27,5 @@ At the wrong rate, each beat needs a correction every few seconds. One was corre
 | 150300107, `--racks` | One of four free-running cameras, and not two distant genlocked ones | "Up to four genlocked cameras, each alone on its machine, can go unnoticed among many free-running ones" |
 | 151400274, `--buildings --standbys` | A chance pair among three free-running cameras, and not the one genlocked camera of their rate | The same |
 | 150200322, `--blackouts` | Two free-running cameras that were declared genlocked, and were 5 ppm apart. Without that declaration nothing splits | "Two cameras that are declared genlocked, and keep step, are genlocked" |
+| 150300522, `--racks` | Probably a chance pair among five free-running cameras, and not two lone genlocked ones. Only the fits were traced, and not their members | As for 150300107 |
+| 150300528, `--racks` | Two of its rate's three cameras, 58 ppm from the house signal, and so not the lone genlocked one | "A free-running camera that happens to keep step looks genlocked". It took only two of them here |
