@@ -40,4 +40,8 @@ The test has cables that drop out instead, and shows it to the unchanged checker
 | Always asks every node | 0 of 24 | 0 of 24 |
 
 With 3 or 4 nodes, none of 16 seeds showed it. The second row cures too little, and we did not trace the rest. The third gives each node a subscription for every camera of every output, where full loops are already the limit.
-Never saying `late` before every node is asked should cure it too, but would call a slow uplink's frames `missed` in a large cluster. We did not try that.
+
+We also tried letting the nodes' silence prove nothing until every node has been asked (commit f770b2d56). In the test's show, that took the false `late` from 5 of 120 seeds to none, with six nodes.
+The 122 test scenarios with over three nodes passed. But 2 of 230 drawn shows with racks or buildings then called a frame `missed` that had left its encoder too late, which the checker rightly refuses:
+`--racks --seed 150300104` and `--buildings --standbys --seed 151400033`. That trades a rare false reason for a weak one in more ordinary shows, so we left it out.
+A whole cure probably has the output ask every node before it names a hole, or has the agent tell the usual nodes where else it saved.

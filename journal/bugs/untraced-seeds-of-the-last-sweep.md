@@ -1,4 +1,4 @@
-# Six seeds of the last sweep
+# Untraced seeds of the last sweep
 
 We fixed none of these, and traced none to its cause. Each is [a known issue](../../docs/known-issues.md). We also ran each drawn show with the build of 8c57bc14, to see whether it was new.
 
@@ -8,5 +8,7 @@ We fixed none of these, and traced none to its cause. Each is [a known issue](..
 | `--networks --seed 150400281` | Three late frames have no mark | The same | They fall due just as the output's one-way cut of 0.4 s ends |
 | `--buildings --standbys --seed 151400317` | Fifteen late frames have no mark | The same | They are a standby's first, just after a building's loss |
 | `--buildings --standbys --seed 151400254` | A complete output calls saved frames `unavailable` | The same | It passes with a history of 300 s in place of 9. So the frames were probably overwritten, and the first question is why the output's hold did not keep them |
-| `--networks --seed 150400118` | A complete output adds cameras late, and leaves 1,256 frames unnamed | The same | All nodes queue for 80 s, and four eras begin in 7 s |
 | `--standbys --seed 150600340` | Good frames are `unsynced` | The same | They are from just before a new era, which ends a long lack of a conductor |
+| `--seed 150000412` | Frames are `shed` with room on every link | The same | They fell due at the end of a client's pause of 51 s, which began in a real shortage |
+| `--paths --seed 150500504` | A distant machine's frames are `unsynced` | That seed passes, but 11 of the show's first 50 fail, against 12 now | Its agent does say that its clock cannot be vouched for, so the reason may be true and the lock too slow |
+| `--blackouts --seed 150200515` | Frames are `unsynced`, and pictures freeze for 9.6 s | That seed stays stuck. All of the show's first 50 fail with both builds | The cluster has forgotten its time, as in `output_ahead_of_a_forgetful_cluster`, but no output is away |
