@@ -14,6 +14,8 @@ So `Houses::admit` kept that party out, and its beat settled at its own rate. It
 
 With no faults, 4 of 12 seeds of that venue split. In each, the distant beat settled outside the house, 157 to 268 ppm from its rate. A venue with only two rates and no standbys split in none of 60.
 
+Seed 151100565 has the same cause, with declared cameras 144 ms away whose beat settled 103 ppm off. 8c57bc14 passes that seed, but it is no regression: with no faults, 11 of 30 seeds of that venue split on each build.
+
 ## What could fix it
 Neither was built. Both change how shows with several rates lock, so they need a sweep of venues.
 
