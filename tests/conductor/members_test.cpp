@@ -27,6 +27,20 @@ TEST(RecalledMembers, CountOnlyWhereNothingElseListsTheMembers) {
     EXPECT_FALSE(conductor::add_recalled_members(informed, recalled));
 }
 
+TEST(RecalledMembers, KeepTheirRacksAndShareThemByHost) {
+  const std::vector<Member> recalled{{"b", {"one", 2}, MemberState::up, "left"}};
+  View view{.members = {{"a", {"one", 1}}}};
+  ASSERT_TRUE(conductor::add_recalled_members(view, recalled));
+  for (const Member& member : view.members) EXPECT_EQ(member.rack, "left") << member.name;
+}
+
+TEST(RecalledMembers, DISABLED_GiveASeatTheRackThatItsSettingsLack) {
+  const std::vector<Member> recalled{{"a", {"one", 1}, MemberState::up, "left"}};
+  View view{.members = {{"a", {"one", 1}}}};
+  conductor::add_recalled_members(view, recalled);
+  EXPECT_EQ(view.members.front().rack, "left");
+}
+
 TEST_P(Members, AHundredJoinAndTheViewThenRests) {
   while (nodes.size() < 100) join();
   world.run_for(2s);

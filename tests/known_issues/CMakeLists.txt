@@ -77,6 +77,7 @@ known_issue(resumed_output_calls_frames_shed 3 framealign sim ${CMAKE_CURRENT_SO
 known_issue(route_stays_with_a_cut_off_router 20)
 known_issue(seats_forget_an_added_node 3 tests/show/show_tests --gtest_also_run_disabled_tests --gtest_filter=Keepsakes.DISABLED_*)
 known_issue(seat_dies_as_another_leaves 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=*/Retiring.DISABLED_*)
+known_issue(seat_is_recalled_without_its_rack 1 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=RecalledMembers.DISABLED_*)
 known_issue(second_conductor_beside_the_heirs 3 tests/conductor/conductor_tests --gtest_also_run_disabled_tests --gtest_filter=*/BlankDisks.DISABLED_*)
 known_issue(servers_need_a_nodes_key 20)
 known_issue(shrunken_uplink_breaks_a_kept_camera 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/shrunken_uplink_breaks_a_kept_camera.toml)
@@ -89,5 +90,4 @@ known_issue(start_on_a_tiny_link 5 framealign sim tests/scenarios/throttled-outp
 known_issue(throttled_node_withholds_at_the_start 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_node_withholds_at_the_start.toml --seed 206)
 known_issue(throttled_outputs_shed_through_faults 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/throttled_outputs_shed_through_faults.toml)
 known_issue(waiting_output_loses_frames_with_a_building 5 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/waiting_output_loses_frames_with_a_building.toml)
-known_issue(wiped_racks_leave_copies_in_one_rack 3 framealign sim ${CMAKE_CURRENT_SOURCE_DIR}/wiped_racks_leave_copies_in_one_rack.toml)
 known_issue(woken_router_shows_the_old_camera 20)

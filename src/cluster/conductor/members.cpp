@@ -56,9 +56,11 @@ bool add_recalled_members(View& view, std::span<const Member> recalled) {
     const auto is_it = [&](const Member& member) { return member.name == node.name || member.address == node.address; };
     const bool is_valid = check_name(node.name) && !node.address.is_local_socket() && !node.address.host.empty();
     if (!is_valid || view.members.size() >= kMaxMembers || std::ranges::any_of(view.members, is_it)) continue;
-    view.members.push_back({node.name, node.address, MemberState::absent});
+    // With no rack it would pass for a domain of its own, and agents may reach it before a conductor hears it.
+    view.members.push_back({node.name, node.address, MemberState::absent, check_name(node.rack) ? node.rack : ""});
     ++view.version;
   }
+  share_racks_by_host(view.members);
   return view.version != before;
 }
 
