@@ -285,3 +285,18 @@ The complete outputs' three seeds no longer failed either, so each one's faults 
 | --- | --- |
 | 9205450, 9205451 | In both, a take begins while its agent is paused, which has been fixed. None of 60 seeds of each fails. |
 | 9100666 | A backlog of 71 s meets full rings of 11 s, and overwrites frames before the output has come to them. 5 of 20 seeds fail, all with true reasons. That rings outlast a cut is an assumption. |
+
+## Twenty-one thousand more
+
+We drew shows evenly from 16 sets of the explorer's options, on three builds in turn. Each sweep had seeds of its own, and its finds were fixed or listed before the next.
+
+| Build | Shows | Failed | What they were |
+| --- | --- | --- | --- |
+| 8c57bc14 | 4,825 | 34 (0.70%) | A silent loss at a jump of the time, five buildings that saved nothing without a conductor, six late standbys and many false reasons |
+| 7be6ae09 | 3,766 | 14 (0.37%) | A silent loss at a live output, and two copies in one rack that drained |
+| c928f408 | 12,480 | 58 (0.46%) | 18 with withheld frames or freezes, 12 reasons, 11 splits, 9 holds or verdicts of `finish`, 4 frames with no gap, 2 with both copies in one rack, 1 stuck camera and 1 takeover |
+
+Of the last four frames with no gap, three were the checker's or its client's mistake. Eight shows left a hold open, and the seven that we looked at have a node that stays dead.
+
+**What we learned.** Fixing every known seed took a third off the rate, and no more. The seeds that fail are each a different rare meeting of faults, so the list of known issues grew with the search, even as the product got better. Every failure of the last sweep that we compared was in the first build too.
+The goal of 20,000 shows with no wrong answer is far off. Beats and the reasons of gaps are half of what is left, and both infer a fact from timing. They need a simpler design more than they need further cases.
