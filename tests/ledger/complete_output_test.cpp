@@ -219,34 +219,6 @@ TEST_F(Merge, ACameraThatIsDroppedWhileItsHoldersAreDownIsOwedNothingAfterTheDro
   EXPECT_EQ(drops, cameras.size());
 }
 
-// A later take that it has yet to fetch keeps the first subscription from being settled.
-TEST_F(Merge, AnInstantPictureOfACameraThatIsAddedAgainIsFreshAndNamesNoGap) {
-  Encoder reordered(machine, "reordered", {.gop = 10, .b_frames = 2});
-  reordered.begin_take();
-  rig.world.run_for(15s);
-  reordered.end_take();
-  rig.world.run_for(1s);
-  reordered.begin_take();
-  rig.world.run_for(2s);
-  OutputOptions options{.cameras = {"healthy", "reordered"}, .mode = OutputMode::complete};
-  options.instant_picture = true;
-  options.behind = 16s;
-  Viewer& recorder = rig.add_viewer(options);
-  rig.world.run_for(2s);
-  recorder.output->drop_camera("reordered");
-  rig.world.run_for(1s);
-  const size_t groups_before = recorder.groups.size();
-  ASSERT_TRUE(recorder.output->add_camera("reordered"));
-  rig.world.run_for(1s);
-  size_t adds = 0;
-  for (const Group& group : recorder.groups | std::views::drop(groups_before)) {
-    adds += group.added.size();
-    for (const Gap& gap : group.gaps) ADD_FAILURE() << name_of(gap.reason) << " from " << gap.first_seq;
-    for (const Frame& frame : group.to_decode) EXPECT_GT(frame.header.instant, group.instant - 300ms);
-  }
-  EXPECT_EQ(adds, 1);
-}
-
 TEST_F(Merge, DISABLED_TheEndOfATakeDoesNotPauseTheOtherCameras) {
   const Viewer& recorder = record();
   stage.end_take();

@@ -6,13 +6,6 @@
 
 namespace framealign {
 
-namespace {
-
-// Copies in one rack will do since only one rack takes frames. One that is draining is not that rack.
-bool may_suffice(const StoreLink& store, Separation apart) { return apart != Separation::hosts || !store.draining(); }
-
-}  // namespace
-
 StoreRoute::StoreRoute(std::vector<StoreLink*> ranked, std::vector<StoreLink*> subscribed_at, Separation needed)
     : stores(std::move(ranked)), watched(std::move(subscribed_at)), apart(needed) {
   const auto silent = [](const StoreLink* store) { return !store->answers(); };
@@ -128,9 +121,7 @@ Copies::Targets Copies::missing(const StoreRoute& route, bool live) const {
   };
   const auto enough = static_cast<ptrdiff_t>(kCopies);
   const auto has_both = [&] {
-    const auto counts = [&](const Copy& copy) { return copy.counts(live); };
-    const auto stays = [&](const Copy& copy) { return counts(copy) && may_suffice(*copy.store, route.apart); };
-    return trial.widest_between(counts) >= route.apart && std::ranges::any_of(trial.copies_, stays);
+    return trial.widest_between([&](const Copy& copy) { return copy.counts(live); }) >= route.apart;
   };
   // A frame that is only to be saved can go to any store, so one that is short of CPU comes last.
   for (const bool is_short : {false, true}) {
@@ -177,7 +168,7 @@ bool Copies::saved_twice(Separation apart) const {
   static_assert(kCopies == 2);
   const auto is_saved = [](const Copy& copy) { return copy.saved && copy.valid(); };
   return std::ranges::any_of(copies_, [&](const Copy& one) {
-    return is_saved(one) && may_suffice(*one.store, apart) && std::ranges::any_of(copies_, [&](const Copy& other) {
+    return is_saved(one) && std::ranges::any_of(copies_, [&](const Copy& other) {
              return is_saved(other) && other.store->disk() != one.store->disk() &&
                     separation(one.store->location(), other.store->location()) >= apart;
            });

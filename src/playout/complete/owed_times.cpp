@@ -116,9 +116,8 @@ OwedTimes::Claim OwedTimes::claim_on(const Lane& lane, const OwedMisdatedRuns& m
   const EntryHeader* header = nearest_header(step);
   if (step.end_seq <= lane.place.named_before || (step.entry != nullptr && header->kind == EntryKind::end))
     return Claim::none;
-  // B-frames that have left need it, wherever a new era has put its time. Those of a lead-in have not left.
-  const bool is_inside_bundle = lane.place.is_entered && lane.place.named_before > lane.place.bundle;
-  if (step.entry != nullptr && is_inside_bundle && header->index < lane.references_end()) return Claim::owed;
+  // B-frames that have left need it, wherever a new era has put its time.
+  if (step.entry != nullptr && lane.place.is_entered && header->index < lane.references_end()) return Claim::owed;
   const ClusterTime earliest = step.entry != nullptr ? header->instant : step.earliest;
   const ClusterTime latest = step.entry != nullptr ? latest_time_of(*header, lane.supply.steps()) : step.latest;
   if (latest < lane.place.owed_from) return Claim::none;
