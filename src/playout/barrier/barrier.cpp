@@ -465,11 +465,8 @@ class Barrier final : public Output, private Feeds::Observer {
   void gather_testimony(Feed& feed, MachineTime now) const {
     CameraRelease& track = feed.track;
     if (!closed_ && !track.blame().in_lapse() && !track.misses_next_frame()) return;
-    // An agent whose usual nodes are slow saves its frames at others, and those that were not asked have said nothing.
-    const bool has_asked_all = feeds_.at_every_member(feed);
-    track.blame().note_spoken_through(has_asked_all ? spoken_through(feed.supply, now) : ClusterTime{});
-    track.blame().note_spoken_past_hand(has_asked_all &&
-                                        have_spoken_past(feed.supply, track.hand().last_by(group_.instant)));
+    track.blame().note_spoken_through(spoken_through(feed.supply, now));
+    track.blame().note_spoken_past_hand(have_spoken_past(feed.supply, track.hand().last_by(group_.instant)));
   }
 
   void begin_group(ClusterTime instant, ClusterTime due, uint32_t era) {
