@@ -215,6 +215,7 @@ Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, th
 | [Each interface, timed](each-interface-timed.md) | No time grows much with the show. A new reader of the router waits longest. |
 | [Three releases compared](three-releases-compared.md) | One rule judges each from its records |
 | [The first version, the last release and this one](first-last-and-latest-compared.md) | On uneven cameras: a larger show, a lower delay, the same freeze, and recorders that still pause in large shows |
+| [Goals met and missed](goals-met-and-missed.md) | Where the product stands against each goal, and what was not tried |
 | [One day of changes, compared](one-day-of-changes-compared.md) | Old and new at full size: fewer live frames are withheld, saving is later, and no large show holds every time |
 | [Ten times, on real machines](ten-times-on-real-machines.md) | What loopback and the simulator had not shown |
 | [Excuses taken out](excuses-taken-out.md) | Which excuses the checkers lost, and what that showed |

@@ -146,3 +146,15 @@ Rows that the manual explains are not counted as found. Those are a take's last 
 - Replays to air, the multiview, the plugins, `serve`, `ingest`, sound, the archive, `export` and the show file.
 - Keys, upgrades, `drain`, `promote`, outside references and small links.
 - Standbys behind relays or routers, and a pair of routers on two networks.
+
+## Again after the last fixes
+
+One of the developers ran the same programs and checkers again on 99bfb794, with new seeds. Ten shows had 258 faults, 870,000 frames in and 5.0 million out. No saved frame vanished without a gap, came twice or had wrong bytes, and no group was too wide.
+
+| Show | What the checker found |
+| --- | --- |
+| `edge`; relays; a building's loss; 50 s without the line between buildings | Nothing |
+| `one`, `rack` | A few frames in a row were `unsynced` at every output, three times. That looks like the take's last frames of the earlier runs, but we did not trace it. |
+| `wild`, `blackouts` | Breach 6 again, and in `wild` ten split exposures during an outage and more `unsynced` frames. In both, the complete output that keeps changing its cameras named about 500 saved frames `unavailable`, so `finish` failed. That is now a known issue. |
+| Standbys | One frame was withheld from one live output, just after its machine's cut. |
+| A pair of routers | Breach 7 again. As one router was stopped, two orders failed and its reader missed a picture. |
